@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -81,6 +83,28 @@ class DamagedReplicaTest {
     nodes.getFirst().getDisk().engines().getFirst().setMaxCopyShare(1);
 
     verifyRecovery();
+  }
+
+  /** The replicas that have left the damaged node are deleted only after its repair. */
+  @Test
+  void rebuildsOnAnotherNodeWhileARewriteWaitsForSpace() {
+    SimulatedNode damagedNode = nodes.getFirst();
+    corruptStateWithoutSpace();
+    ClusterMap firstMap = damagedNode.listMaps().getFirst();
+    String zone = damagedNode.findMember(firstMap).orElseThrow().zone();
+    SimulatedNode lostNode = cluster.addNode(zone, 1);
+    cluster.waitUntil("the join", lostNode::isRecovered);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(20));
+    ClusterMap map = damagedNode.listMaps().getFirst();
+    int lostNodeId = lostNode.findMember(map).orElseThrow().nodeId();
+    assertThat(map.listHostedShards(lostNodeId)).isNotEmpty();
+
+    lostNode.cutPower();
+    cluster.getScheduler().advanceTime(MembershipSettings.DEFAULT.rebuildDelay().plusSeconds(30));
+    cluster.addNode(zone, 1);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
+
+    assertThat(damagedNode.listMaps().getFirst().listHostedShards(lostNodeId)).isEmpty();
   }
 
   private void corruptStateWithoutSpace() {

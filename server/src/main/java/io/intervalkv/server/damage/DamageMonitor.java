@@ -143,6 +143,10 @@ public final class DamageMonitor {
     return hasLostLog;
   }
 
+  public boolean isStateDamaged() {
+    return rewrite.findDamage() != null;
+  }
+
   public void addCounters(Map<String, Long> counters) {
     boolean hasDiscardedEngine = storage.engine.hasDiscardedEngine();
     boolean hasDamagedState =

@@ -24,6 +24,10 @@ final class HostedReplicas {
   private final LoopStorage storage;
   private final List<ReplicaDriver> replicas = new ArrayList<>();
   private final Set<Integer> deletingShardIds = new HashSet<>();
+
+  /** Those of {@link #deletingShardIds} that a later map has assigned to this loop again. */
+  private final Set<Integer> blockedShardIds = new HashSet<>();
+
   private @Nullable ReplicaDriver[] replicasByShardId = new ReplicaDriver[0];
 
   HostedReplicas(
@@ -60,12 +64,19 @@ final class HostedReplicas {
     replicas.forEach(ReplicaDriver::applyMap);
     List<ShardInfo> nodeShards = map.listHostedShards(Endpoints.getNodeId(endpoint));
     for (ShardInfo shard : nodeShards) {
-      if (shard.listMembers().contains(endpoint)
-          && findReplica(shard.shardId()) == null
-          && !deletingShardIds.contains(shard.shardId())) {
-        addReplica(shard, Math.max(nodeShards.size(), computeMeanReplicaCount(map)));
+      if (shard.listMembers().contains(endpoint) && findReplica(shard.shardId()) == null) {
+        if (deletingShardIds.contains(shard.shardId())) {
+          blockedShardIds.add(shard.shardId());
+        } else {
+          addReplica(shard, Math.max(nodeShards.size(), computeMeanReplicaCount(map)));
+        }
       }
     }
+  }
+
+  /** Returns whether an unfinished deletion has kept this loop from creating a replica. */
+  boolean hasBlockingDeletion() {
+    return !blockedShardIds.isEmpty();
   }
 
   private static int computeMeanReplicaCount(ClusterMap map) {
@@ -107,6 +118,7 @@ final class HostedReplicas {
         shardId,
         () -> {
           deletingShardIds.remove(shardId);
+          blockedShardIds.remove(shardId);
           environment.countEvent("replicas_deleted");
           LOGGER.info(
               "Shard {} has moved to another node or loop, and its data here is deleted", shardId);

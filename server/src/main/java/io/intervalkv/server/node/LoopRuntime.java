@@ -119,7 +119,6 @@ final class LoopRuntime
     this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);
     this.replicas = hostedReplicas.getReplicas();
     this.healthReporter = new HealthReporter(this, replicas, tuning.membership().rebuildDelay());
-    this.refusalReporter = new RefusalReporter(this, storage, tuning.membership().rebuildDelay());
     this.diskSpaceMonitor =
         new DiskSpaceMonitor(
             this, replicas, resources, node.getLoopCount(), node.writtenBytesPerSecond);
@@ -132,6 +131,12 @@ final class LoopRuntime
             Endpoints.getNodeId(endpoint),
             () -> restartCheck.getUncheckedCount() == 0 && storage.hasCompleteStates(),
             snapshotScheduler.getCopySpaceBudget()::isExhaustedAfterChunk);
+    this.refusalReporter =
+        new RefusalReporter(
+            this,
+            storage,
+            tuning.membership().rebuildDelay(),
+            () -> damageMonitor.isStateDamaged() && hostedReplicas.hasBlockingDeletion());
     this.damagedFilesCleaner =
         new DamagedFilesCleaner(
             node, replicas, snapshotScheduler.getCopySpaceBudget(), loop.getMonotonicNanos());

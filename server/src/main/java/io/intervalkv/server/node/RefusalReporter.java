@@ -6,6 +6,7 @@ import io.intervalkv.server.replica.MetadataReporter;
 import io.intervalkv.server.replica.ReplicaEnvironment;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,12 +21,22 @@ final class RefusalReporter {
 
   private final ReplicaEnvironment environment;
   private final LoopStorage storage;
+  private final BooleanSupplier isBlockedByDamage;
   private final long rebuildDelayNanos;
   private final MetadataReporter reporter;
   private long nextReportNanos = Long.MIN_VALUE;
   private boolean wasDiskHung;
 
-  RefusalReporter(ReplicaEnvironment environment, LoopStorage storage, Duration rebuildDelay) {
+  /**
+   * @param isBlockedByDamage tells whether a new replica has had to wait for a repair that is
+   *     unfinished
+   */
+  RefusalReporter(
+      ReplicaEnvironment environment,
+      LoopStorage storage,
+      Duration rebuildDelay,
+      BooleanSupplier isBlockedByDamage) {
+    this.isBlockedByDamage = isBlockedByDamage;
     this.environment = environment;
     this.storage = storage;
     this.rebuildDelayNanos = rebuildDelay.toNanos();
@@ -42,7 +53,9 @@ final class RefusalReporter {
           "The disk has completed no write for the rebuild delay, so no replica moves here");
     }
     wasDiskHung = isDiskHung;
-    if ((isDiskHung || environment.getSnapshotScheduler().getCopySpaceBudget().isRefusing(nowNanos))
+    if ((isDiskHung
+            || isBlockedByDamage.getAsBoolean()
+            || environment.getSnapshotScheduler().getCopySpaceBudget().isRefusing(nowNanos))
         && reporter.sendReport(
             new Request.RefuseReplicas(Endpoints.getNodeId(environment.getEndpoint())))) {
       nextReportNanos = nowNanos + INTERVAL_NANOS;
