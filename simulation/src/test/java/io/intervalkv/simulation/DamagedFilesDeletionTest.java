@@ -48,17 +48,18 @@ class DamagedFilesDeletionTest {
     restartEmpty(otherNode, LOW_FREE_BYTES);
 
     assertThat(observeDeletion()).isFalse();
-    assertThat(otherNode.hasDeletedDamagedFiles()).isFalse();
+    assertThat(otherNode.hasDamagedFiles()).isTrue();
   }
 
   private boolean observeDeletion() {
     cluster.getScheduler().advanceTime(OBSERVATION_DURATION);
-    return node.hasDeletedDamagedFiles();
+    return !node.hasDamagedFiles();
   }
 
   private static void restartEmpty(SimulatedNode node, long freeBytes) {
     node.cutPower();
     node.wipeDisk();
+    node.addDamagedFiles();
     setFreeBytes(node, freeBytes);
     node.start();
   }

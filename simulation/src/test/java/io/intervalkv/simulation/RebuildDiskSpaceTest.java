@@ -97,15 +97,34 @@ class RebuildDiskSpaceTest {
       value = "The snapshot of a voter ignores the free space",
       withExceptions = AssertionError.class)
   void storesNoSnapshotOnTheFullDiskOfAReturningVoter() {
-    SimulatedNode voter = cluster.getNodes().getFirst();
-    voter.wipeDisk();
-    voter.start();
-    cluster.waitUntil("the first rows", () -> countRows(voter) > 0);
+    SimulatedNode voter = startSnapshotOfVoter();
     voter.getDisk().engines().forEach(engine -> engine.setDiskSpace(new DiskSpace(0, DISK_BYTES)));
 
     cluster.getScheduler().advanceTime(REBUILD_DURATION);
 
     assertThat(countRows(voter)).isLessThan(128);
+  }
+
+  @Test
+  void storesNoChunkOnAnAlmostFullDiskUntilDamagedFilesAreDeleted() {
+    SimulatedNode voter = startSnapshotOfVoter();
+    voter.addDamagedFiles();
+    voter.getDisk().engines().getFirst().setDiskSpace(new DiskSpace(LOW_FREE_BYTES, DISK_BYTES));
+
+    cluster.waitUntil("the deletion", () -> !voter.hasDamagedFiles());
+    assertThat(countRows(voter)).isLessThan(128);
+
+    cluster.waitUntil("all rows", () -> countRows(voter) == 128);
+  }
+
+  private SimulatedNode startSnapshotOfVoter() {
+    // Until the others have truncated their logs, the voter would need no snapshot.
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+    SimulatedNode voter = cluster.getNodes().getFirst();
+    voter.wipeDisk();
+    voter.start();
+    cluster.waitUntil("the first rows", () -> countRows(voter) > 0);
+    return voter;
   }
 
   private SimulatedNode addNode() {

@@ -16,23 +16,29 @@ final class DamagedFilesCleaner {
   /** Ten seconds, in which a leader without a quorum steps down. It may lack commits. */
   private static final int MIN_LEADER_CHECK_COUNT = 40;
 
+  /** How long after the start of the loop its snapshots may wait for the deletion. */
+  private static final long WAIT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final Node node;
   private final List<ReplicaDriver> replicas;
   private final CopySpaceBudget spaceBudget;
+  private final long waitDeadlineNanos;
   private long lastCheckNanos;
   private int leaderCheckCount;
-  private boolean isFinished;
 
   DamagedFilesCleaner(
       Node node, List<ReplicaDriver> replicas, CopySpaceBudget spaceBudget, long nowNanos) {
     this.node = node;
     this.replicas = replicas;
     this.spaceBudget = spaceBudget;
+    waitDeadlineNanos = nowNanos + WAIT_TIMEOUT_NANOS;
     lastCheckNanos = nowNanos;
   }
 
   void tick(long nowNanos) {
-    if (isFinished || nowNanos - lastCheckNanos < CHECK_INTERVAL_NANOS) {
+    boolean hasDamagedFiles = node.hasDamagedFiles();
+    spaceBudget.setDeletionExpected(hasDamagedFiles && nowNanos < waitDeadlineNanos);
+    if (!hasDamagedFiles || nowNanos - lastCheckNanos < CHECK_INTERVAL_NANOS) {
       return;
     }
     lastCheckNanos = nowNanos;
@@ -46,7 +52,6 @@ final class DamagedFilesCleaner {
       node.stableLoopCount.incrementAndGet();
     }
     if (spaceBudget.isExhausted() && node.stableLoopCount.get() == node.getLoopCount()) {
-      isFinished = true;
       node.startDamagedFilesDeletion();
     }
   }

@@ -243,6 +243,10 @@ public final class Node {
     return environment.getNodeDirectory();
   }
 
+  boolean hasDamagedFiles() {
+    return environment.hasDamagedFiles();
+  }
+
   void startDamagedFilesDeletion() {
     environment.startDamagedFilesDeletion();
   }

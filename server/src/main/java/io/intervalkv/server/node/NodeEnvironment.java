@@ -45,6 +45,9 @@ public interface NodeEnvironment {
    */
   void startDamagedFilesDeletion();
 
+  /** Returns whether there are such files, and no deletion has ended. It does not block. */
+  boolean hasDamagedFiles();
+
   /**
    * Starts to pass incoming connections to {@code acceptors}, by the loop index of the handshake's
    * target. Called once, by {@link Node#start}.

@@ -10,6 +10,7 @@ public final class CopySpaceBudget {
   private long retryNanos = Long.MIN_VALUE;
   private boolean hasRefusedCopy;
   private boolean hasReceivedChunk;
+  private boolean isDeletionExpected;
 
   /**
    * Follows each measurement of the disk. The values may be negative.
@@ -39,6 +40,15 @@ public final class CopySpaceBudget {
 
   boolean isExhaustedForSender() {
     return senderBytes <= 0;
+  }
+
+  /** Sets whether damaged files are about to be deleted if the budget is exhausted. */
+  public void setDeletionExpected(boolean newValue) {
+    isDeletionExpected = newValue;
+  }
+
+  boolean isAwaitingDeletion() {
+    return isDeletionExpected && isExhausted();
   }
 
   void recordWrite(int sizeBytes) {

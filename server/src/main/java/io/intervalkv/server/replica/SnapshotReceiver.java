@@ -122,7 +122,7 @@ final class SnapshotReceiver {
       return;
     }
     current.lastFrameNanos = loop.getMonotonicNanos();
-    if (state.isAwaitingSpace()) {
+    if (state.isAwaitingSpace() || spaceBudget.isAwaitingDeletion()) {
       // The sender repeats the chunk.
       return;
     }

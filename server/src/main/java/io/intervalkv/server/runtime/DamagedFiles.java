@@ -33,6 +33,10 @@ final class DamagedFiles {
     this.stagingPath = directory.getPath().resolve(STAGING_NAME);
   }
 
+  boolean hasFiles() {
+    return Files.exists(finalPath);
+  }
+
   boolean isMoveInterrupted() {
     return Files.exists(stagingPath);
   }
@@ -70,9 +74,6 @@ final class DamagedFiles {
 
   /** Returns whether it has deleted {@code damaged}. A failure does not stop the node. */
   boolean deleteFiles() {
-    if (!Files.exists(finalPath)) {
-      return false;
-    }
     LOGGER.warn(
         "Deleting {}, because the disk is almost full and all shards of this node have a leader",
         finalPath);

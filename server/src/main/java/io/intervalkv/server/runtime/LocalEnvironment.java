@@ -50,6 +50,7 @@ final class LocalEnvironment implements NodeEnvironment {
   private final ScheduledThreadPoolExecutor probeThread =
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("scheduling-probe").factory());
   private final AtomicBoolean isDeletionStarted = new AtomicBoolean();
+  private volatile boolean hasDamagedFiles;
   private volatile @Nullable NettyServer server;
 
   LocalEnvironment(
@@ -63,6 +64,7 @@ final class LocalEnvironment implements NodeEnvironment {
     this.tls = tls;
     this.directory = directory;
     this.stopSignal = stopSignal;
+    hasDamagedFiles = new DamagedFiles(directory).hasFiles();
   }
 
   /** Starts the threads of the next loop. The caller closes {@code engine}. */
@@ -124,8 +126,13 @@ final class LocalEnvironment implements NodeEnvironment {
           .getFirst()
           .stateExecutors()
           .backgroundExecutor()
-          .submit(new DamagedFiles(directory)::deleteFiles, _ -> {});
+          .submit(new DamagedFiles(directory)::deleteFiles, _ -> hasDamagedFiles = false);
     }
+  }
+
+  @Override
+  public boolean hasDamagedFiles() {
+    return hasDamagedFiles;
   }
 
   @Override
