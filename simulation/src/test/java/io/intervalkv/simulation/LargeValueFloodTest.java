@@ -12,9 +12,11 @@ import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large writes beyond the capacity of the replication links. All times are simulated. */
 class LargeValueFloodTest {
@@ -50,6 +52,17 @@ class LargeValueFloodTest {
     assertThat(large.refusedCount).isPositive();
     assertThat(large.committedCount + large.refusedCount)
         .isGreaterThan(large.startedCount * 9 / 10);
+  }
+
+  /** About one seed in 256 fails, so the search starts at such a seed. */
+  @Test
+  @ExpectedToFail(
+      value = "A flood of large values can delay a small transaction by over 80 ms",
+      withExceptions = AssertionError.class)
+  void keepsSmallTransactionsFastOnEverySeed() {
+    for (int seed = 165; seed < 165 + 512; seed++) {
+      keepsSmallTransactionsFastAndRefusesTheExcessOfLargeOnes(seed, /* idleSeconds= */ 25);
+    }
   }
 
   @ParameterizedTest

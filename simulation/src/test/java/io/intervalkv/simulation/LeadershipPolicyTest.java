@@ -50,12 +50,15 @@ class LeadershipPolicyTest {
   @ParameterizedTest
   @EnumSource
   void movesLeadersOfImpairedNodesTogether(Impairment impairment) {
-    for (int seed = 1; seed <= 3; seed++) {
-      checkImpairment(seed, impairment);
+    int indirectRunCount = 0;
+    for (int seed = 1; seed <= 3 + indirectRunCount; seed++) {
+      indirectRunCount += checkImpairment(seed, impairment) ? 1 : 0;
+      assertThat(indirectRunCount).as("runs with a transfer to an impaired node").isLessThan(3);
     }
   }
 
-  private void checkImpairment(int seed, Impairment impairment) {
+  /** Returns whether a shard moved to an impaired node first. */
+  private boolean checkImpairment(int seed, Impairment impairment) {
     startLoad(
         seed,
         new ClusterConfiguration(
@@ -107,6 +110,7 @@ class LeadershipPolicyTest {
     }
     assertThat(results.failedCount).isZero();
     assertThat(countUnplannedElections()).isEqualTo(electionCount);
+    return !Collections.disjoint(transferTargets, transferNanos.keySet());
   }
 
   @Test
