@@ -285,7 +285,9 @@ class ComposedStageTest extends ScriptedSessionFixture {
   }
 
   @Test
-  @ExpectedToFail("before thenCompose, that request looks like a retry that the stage waits for")
+  @ExpectedToFail(
+      value = "before thenCompose, that request looks like a retry that the stage waits for",
+      withExceptions = AssertionError.class)
   void leavesTheNextRequestThatAHandlerStartsBeforeAComposition() {
     List<CompletableFuture<Boolean>> nextRequests = new ArrayList<>();
     var stage =

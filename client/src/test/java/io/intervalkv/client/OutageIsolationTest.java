@@ -149,7 +149,9 @@ class OutageIsolationTest extends ScriptedSessionFixture {
   }
 
   @Test
-  @ExpectedToFail("on the event loop, an early id can select a shard in an undetected outage")
+  @ExpectedToFail(
+      value = "on the event loop, an early id can select a shard in an undetected outage",
+      withExceptions = AssertionError.class)
   void commitsEveryTransactionWithAnEarlyIdOnAnAvailableShard() {
     serveFirstShard();
     List<Transaction> transactions = Stream.generate(database::beginTransaction).limit(20).toList();

@@ -100,7 +100,9 @@ class DiskIdentityTest {
 
   /** Each process is admitted by the leader of one shard, and then replaces the other there. */
   @Test
-  @ExpectedToFail("two processes that have replaced each other in different shards both exit")
+  @ExpectedToFail(
+      value = "two processes that have replaced each other in different shards both exit",
+      withExceptions = AssertionError.class)
   void keepsOneOfTwoProcessesAfterAPartition() {
     cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
     SimulatedNode first = getNode(1);

@@ -59,7 +59,9 @@ class MemoryRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("without a witness or a clock, a restore looks like a pause of the process")
+  @ExpectedToFail(
+      value = "without a witness or a clock, a restore looks like a pause of the process",
+      withExceptions = AssertionError.class)
   void keepsCommitIfNothingShowsTheRestore() {
     restoreAfterCommit(/* isWitnessed= */ false, /* isClockRestored= */ false);
   }

@@ -194,7 +194,8 @@ class ClusterIdTest {
 
   @Test
   @ExpectedToFail(
-      "the client cannot tell a stopped cluster from a stale address or a stopped proxy")
+      value = "the client cannot tell a stopped cluster from a stale address or a stopped proxy",
+      withExceptions = AssertionError.class)
   void refusesAStoppedSeedOfAnotherCluster() {
     moveToOtherCluster(4);
     cluster.stopNode(4);

@@ -121,6 +121,9 @@ class DescriptorExhaustionTest {
     FutureTask<Boolean> task = new FutureTask<>(operation, true);
     Thread thread = new Thread(task);
     List<FileInputStream> streams = exhaustDescriptors();
+    // A background thread may have held a descriptor, and one is enough for a flush.
+    Thread.sleep(100);
+    streams.addAll(exhaustDescriptors());
     thread.start();
     while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
       Thread.sleep(1);

@@ -1,0 +1,35 @@
+# Review of the changed tests
+
+A second reader, who wrote none of them, read the changes to existing tests and checkers from `61f29af4` to `dcb9bafd`.
+Changes that only add cases or assertions, or follow a signature or a format, are not listed.
+
+## Weaker, and corrected
+
+| Test | Finding | Correction |
+|---|---|---|
+| `LargeValueFloodTest` | An expected failure over 512 seeds became a test of two. Of seeds 1 to 256, seed 165 still fails, with 81 ms instead of under 80 | `keepsSmallTransactionsFastOnEverySeed` is an expected failure again. The cause was not traced |
+| `PinScenario` | One pin that low disk space ended excused every later early expiry of the run | Disk space must have ended a pin during the life of the expired one. 500 ordinary seeds pass, and 400 with frequent shortages. A shard that ignores pins is detected |
+| `LeadershipPolicyTest` | With CPU steal, every run could move shards through an impaired node. That happens on 2 of 24 seeds | Three of at most five runs must move them directly, as before |
+
+## As strict
+
+| Test | Evidence |
+|---|---|
+| Other former expected failures over many seeds | The old tests pass: a dead transfer target on 512 seeds, a slow CPU on 320, closed loops and short timeouts on 256 each |
+| `OverloadTest` | Its odd seeds also pass after an idle start. The flood of one shard now begins 100 ms after the base load, and tolerates no failing seed. Without that pause, seeds 1 to 15 pass and seed 16 takes 129 ms |
+| `TransferLoadTest` | Two latency checks run without outliers, but on every seed, and one with a lower limit. The old tests pass by their own rule. A pause of the target by 15 ms fails the new comparison on 4 of 4 seeds |
+| `ReportedFaultTest` | The slow start keeps one session from sending 200 undecided commits, so 20 sessions send them. Recovery still faces the same 600 votes. The late `Resolve` is also sent directly, and its reply is checked |
+| The seeds' `spaceRetryDelay` of 2 s | Only the new fault of low disk space reaches it. With the default of 5 minutes, 1 of 200 seeds with frequent shortages misses the 60 s for recovery, and passes with 660 s. `RebuildDiskSpaceTest` uses the default |
+| `HistoryChecker`, `Coverage` | The conditions moved unchanged. A longer run continues its faults |
+| `ContentionTest`, `FailoverTest` | Each keeps its old case, and adds one |
+| `TransactionApiTest` | The 120 clients have 2 minutes. `ContentionTest` checks the default timeout in simulated time, with and without hints |
+| `ExitCodeTest`, `ScriptedSessionFixture`, `ThreeNodeClusterTest`, `RocksDbEngineTest` | They wait for a condition, with unchanged assertions |
+| `UnavailableParticipantTest` | An unlimited budget keeps the 3,000 waiting votes of the old case |
+| `GatewayRepetitionTest`, `KnownFencesTest`, `ClusterIdTest` | The removed assertions required behavior that was unsafe |
+
+## Expected failures
+
+Without its annotation, each one failed at its last check, for the documented reason. Five accepted any exception, so also a timeout in their set-up. They now accept only a failed assertion.
+
+`DescriptorExhaustionTest` could pass by timing: one free descriptor is enough for its flush, and a background thread can hold one while the test takes the others.
+That did not occur in 40 runs. The test now takes the descriptors twice.
