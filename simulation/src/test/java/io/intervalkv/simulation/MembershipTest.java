@@ -411,6 +411,23 @@ class MembershipTest {
     verifyAndChangeValue();
   }
 
+  /** Node 2 still opens its connections to node 3. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void rebuildsTheReplicasOfANodeWithOnlyOutboundConnections(int nodeId) {
+    SimulatedNode unreachableNode = cluster.getNodes().get(nodeId - 1);
+    cluster.getNetwork().blockInboundConnections(unreachableNode.getMachine());
+    cluster.getNetwork().resetConnections(unreachableNode.getMachine());
+    SimulatedNode target = addNode();
+
+    scheduler.advanceTime(REBUILD_DELAY.multipliedBy(6));
+
+    assertThat(getMap().getNode(nodeId).isDown()).isTrue();
+    assertThat(getMap().listHostedShards(nodeId)).isEmpty();
+    assertThat(target.getReplicas()).hasSize(2);
+    verifyAndChangeValue();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void finishesADrainWhoseTargetTheLeaderCannotReach(int followerIndex) {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MapGossip {
   private static final int SUCCESSOR_COUNT = 3;
+  private static final int REACHABILITY_INTERVAL_COUNT = 3;
   private static final long EXCHANGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop loop;
@@ -43,6 +44,7 @@ public final class MapGossip {
   private final Consumer<ClusterMap> mapListener;
   private final Set<Integer> contactedNodeIds = new HashSet<>();
   private ClusterMap map;
+  private long lastAcceptNanos;
 
   /**
    * @param mapListener receives later maps, which take effect here with {@link #spreadMap}
@@ -62,6 +64,7 @@ public final class MapGossip {
     this.contacts = contacts;
     this.intervalNanos = interval.toNanos();
     this.mapListener = mapListener;
+    this.lastAcceptNanos = loop.getMonotonicNanos();
   }
 
   public void start() {
@@ -93,8 +96,17 @@ public final class MapGossip {
     return map;
   }
 
+  /**
+   * Returns whether this node has accepted an exchange recently, or has just started. Each new
+   * epoch makes up to three other nodes connect to it.
+   */
+  public boolean isReachable() {
+    return loop.getMonotonicNanos() - lastAcceptNanos < REACHABILITY_INTERVAL_COUNT * intervalNanos;
+  }
+
   /** Serves a {@link Handshake.Purpose#GOSSIP} connection. */
   public ConnectionListener acceptConnection(Connection connection) {
+    lastAcceptNanos = loop.getMonotonicNanos();
     Exchange exchange = new Exchange(false, () -> {});
     exchange.connection = connection;
     return exchange;

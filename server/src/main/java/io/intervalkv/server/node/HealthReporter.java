@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells the metadata shard which nodes are down, and that this one is up. It reports nothing while
@@ -30,13 +31,18 @@ final class HealthReporter {
   private final ReplicaEnvironment environment;
   private final List<ReplicaDriver> replicas;
   private final long rebuildDelayNanos;
+  private final BooleanSupplier isNodeReachable;
   private final MetadataReporter reporter;
   private Map<Integer, Long> silentNanosByEndpoint = new HashMap<>();
   private long lastCheckNanos;
   private long nextTimeQueryNanos = Long.MIN_VALUE;
 
   HealthReporter(
-      ReplicaEnvironment environment, List<ReplicaDriver> replicas, Duration rebuildDelay) {
+      ReplicaEnvironment environment,
+      List<ReplicaDriver> replicas,
+      Duration rebuildDelay,
+      BooleanSupplier isNodeReachable) {
+    this.isNodeReachable = isNodeReachable;
     this.environment = environment;
     this.replicas = replicas;
     this.rebuildDelayNanos = rebuildDelay.toNanos();
@@ -58,7 +64,10 @@ final class HealthReporter {
     lastCheckNanos = nowNanos;
     ClusterMap map = environment.getClusterMap();
     NodeInfo localNode = map.getHost(environment.getEndpoint());
-    if (localNode.isDown() && Endpoints.getLoopIndex(environment.getEndpoint()) == 0) {
+    // The report needs only an outbound connection, but replicas need inbound ones too.
+    if (localNode.isDown()
+        && Endpoints.getLoopIndex(environment.getEndpoint()) == 0
+        && isNodeReachable.getAsBoolean()) {
       sendReport(localNode.nodeId(), false);
     }
     queryClusterTime(map, localNode, nowNanos);

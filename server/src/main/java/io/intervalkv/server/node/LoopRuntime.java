@@ -118,7 +118,8 @@ final class LoopRuntime
         new SnapshotScheduler(tuning.snapshot(), tuning.membership().snapshotBytesPerSecond());
     this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);
     this.replicas = hostedReplicas.getReplicas();
-    this.healthReporter = new HealthReporter(this, replicas, tuning.membership().rebuildDelay());
+    this.healthReporter =
+        new HealthReporter(this, replicas, tuning.membership().rebuildDelay(), node::isReachable);
     this.diskSpaceMonitor =
         new DiskSpaceMonitor(
             this, replicas, resources, node.getLoopCount(), node.writtenBytesPerSecond);

@@ -243,6 +243,11 @@ public final class Node {
     return environment.getNodeDirectory();
   }
 
+  /** Called on loop 0. */
+  boolean isReachable() {
+    return Objects.requireNonNull(gossip).isReachable();
+  }
+
   boolean hasDamagedFiles() {
     return environment.hasDamagedFiles();
   }

@@ -41,6 +41,7 @@ public final class SimulatedNetwork {
   private final Map<NodeAddress, List<Listener>> listeners = new HashMap<>();
   private final Map<Integer, NodeAddress> addressesByNodeId = new HashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
+  private final List<Machine> firewalledMachines = new ArrayList<>();
   private final List<FrameRule> rules = new ArrayList<>();
   private final List<Consumer<Frame>> observers = new ArrayList<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
@@ -133,6 +134,11 @@ public final class SimulatedNetwork {
         .forEach(SimulatedConnection::reset);
   }
 
+  /** Lets new connections to {@code machine} time out. It can still open its own. */
+  public void blockInboundConnections(Machine machine) {
+    firewalledMachines.add(machine);
+  }
+
   /** Makes the address of {@code machine} resolve only to other machines from now on. */
   public void withdrawAddress(Machine machine) {
     listeners
@@ -171,6 +177,7 @@ public final class SimulatedNetwork {
     Machine source = connection.getMachine();
     Machine target = listener == null ? source : listener.process.getMachine();
     if (!target.isPowered()
+        || firewalledMachines.contains(target)
         || findPartition(source, target) != null
         || findPartition(target, source) != null) {
       if (scheduler.getNowNanos() >= deadlineNanos) {
