@@ -50,6 +50,10 @@ final class LoopWatchdog {
 
   private final EventLoop loop;
   private final Thread loopThread = Thread.currentThread();
+
+  /** Guards {@link #calls} and {@link #sweepSize}. */
+  private final PollingLock callLock = new PollingLock();
+
   private final List<Call> calls = new ArrayList<>();
   private int sweepSize;
   private long sampleCount;
@@ -76,11 +80,22 @@ final class LoopWatchdog {
   }
 
   /** Completed calls are removed in batches, which is cheaper than a callback on each. */
-  synchronized void addCall(CompletableFuture<?> result, @Nullable CommitGate gate) {
-    if (calls.size() >= sweepSize) {
-      removeCompletedCalls();
-    }
-    calls.add(new Call(result, gate, Thread.currentThread().equals(loopThread)));
+  void addCall(CompletableFuture<?> result, @Nullable CommitGate gate) {
+    callLock.runLocked(
+        () -> {
+          if (calls.size() >= sweepSize) {
+            removeCompletedCalls();
+          }
+          calls.add(new Call(result, gate, Thread.currentThread().equals(loopThread)));
+        });
+  }
+
+  private List<Call> listOpenCalls() {
+    return callLock.callLocked(
+        () -> {
+          removeCompletedCalls();
+          return List.copyOf(calls);
+        });
   }
 
   private void removeCompletedCalls() {
@@ -113,8 +128,7 @@ final class LoopWatchdog {
         handleBlockedLoop();
       }
     } else if (isWaiting || ++sampleCount % SAMPLES_PER_PROBE == 0) {
-      removeCompletedCalls();
-      if (!calls.isEmpty()) {
+      if (!listOpenCalls().isEmpty()) {
         loop.execute(this::finishProbe);
         isProbePending = true;
       }
@@ -143,9 +157,8 @@ final class LoopWatchdog {
     if (blockedMillis >= INTERRUPT_MILLIS) {
       loopThread.interrupt();
     }
-    removeCompletedCalls();
     List<Call> failedCalls =
-        calls.stream()
+        listOpenCalls().stream()
             .filter(call -> call.isFromLoop() || blockedMillis >= ALL_CALL_FAILURE_MILLIS)
             .toList();
     if (!failedCalls.isEmpty()) {
@@ -184,7 +197,9 @@ final class LoopWatchdog {
         Arrays.stream(stackTrace)
             .filter(frame -> !JDK_CLASS_NAME.matcher(frame.getClassName()).matches())
             .toList();
-    if (frames.isEmpty() || (!isParked && isLibraryFrame(frames.get(0)))) {
+    if (frames.isEmpty()
+        || frames.get(0).getClassName().equals(PollingLock.class.getName())
+        || (!isParked && isLibraryFrame(frames.get(0)))) {
       return null;
     }
     StackTraceElement caller =

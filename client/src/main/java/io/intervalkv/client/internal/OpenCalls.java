@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity, as intended.
 final class OpenCalls {
   private final Set<CompletableFuture<?>> results = new LinkedHashSet<>();
+  private volatile int callCount;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
   void addCall(CompletableFuture<?> result) {
@@ -24,16 +25,20 @@ final class OpenCalls {
     copyResults().forEach(result -> result.completeExceptionally(error));
   }
 
-  synchronized int getCallCount() {
-    return results.size();
+  int getCallCount() {
+    return callCount;
   }
 
   private synchronized boolean addResult(CompletableFuture<?> result) {
-    return results.add(result);
+    boolean isAdded = results.add(result);
+    callCount = results.size();
+    return isAdded;
   }
 
   private synchronized boolean removeResult(CompletableFuture<?> result) {
-    return results.remove(result);
+    boolean isRemoved = results.remove(result);
+    callCount = results.size();
+    return isRemoved;
   }
 
   private synchronized List<CompletableFuture<?>> copyResults() {

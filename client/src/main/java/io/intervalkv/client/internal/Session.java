@@ -43,6 +43,7 @@ final class Session {
   private final HotKeys hotKeys = new HotKeys();
   private final WritePredictor writePredictor = new WritePredictor();
   private final OpenCalls openCalls = new OpenCalls();
+  private final PollingLock closeLock = new PollingLock();
 
   // Separate, so that the retries for an unavailable shard cannot starve those on healthy shards.
   private final RetryBudget conflictBudget;
@@ -318,14 +319,17 @@ final class Session {
       runOperation(result, operation);
       return;
     }
-    synchronized (this) {
-      // Under the lock, the task precedes the one that stops the loop.
-      if (!isClosed) {
-        loop.execute(() -> runOperation(result, operation));
-        return;
-      }
+    if (!closeLock.callLocked(() -> tryExecuteTask(() -> runOperation(result, operation)))) {
+      result.completeExceptionally(createClosedException());
     }
-    result.completeExceptionally(createClosedException());
+  }
+
+  /** Under {@link #closeLock}, the task precedes the one that stops the loop. */
+  private boolean tryExecuteTask(Runnable task) {
+    if (!isClosed) {
+      loop.execute(task);
+    }
+    return !isClosed;
   }
 
   /**
@@ -393,11 +397,15 @@ final class Session {
   }
 
   void close() {
-    synchronized (this) {
-      if (isClosed) {
-        return;
-      }
-      isClosed = true;
+    boolean wasClosed =
+        closeLock.callLocked(
+            () -> {
+              boolean oldValue = isClosed;
+              isClosed = true;
+              return oldValue;
+            });
+    if (wasClosed) {
+      return;
     }
     // Always a task: the caller may be a callback in the middle of the router's work.
     loop.execute(this::endOpenCalls);

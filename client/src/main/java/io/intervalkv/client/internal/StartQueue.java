@@ -42,6 +42,10 @@ final class StartQueue {
 
   private final EventLoop loop;
   private final long maxBytes;
+
+  /** Guards the fields below. */
+  private final PollingLock lock = new PollingLock();
+
   private final StartQueueGrowth growth;
   private final IntrusiveList<Entry> entries = new IntrusiveList<>();
   private final TreeSet<Entry> entriesByRefusalTime =
@@ -53,7 +57,7 @@ final class StartQueue {
   private long queuedBytes;
   private long nextSequenceNumber;
   private boolean isSlicePending;
-  private boolean isClosed;
+  private volatile boolean isClosed;
 
   /**
    * @param openCallCounter returns, on any thread, the number of started calls without a result
@@ -68,20 +72,16 @@ final class StartQueue {
     return callCount;
   }
 
-  synchronized boolean isShedding() {
-    return growth.isShedding(loop.getMonotonicNanos());
+  boolean isShedding() {
+    return lock.callLocked(() -> growth.isShedding(loop.getMonotonicNanos()));
   }
 
   /** A handler of {@code call} runs before this returns if the queue is full or closed. */
   void addCall(Call call, int sizeBytes, long deadlineNanos) {
-    boolean wasClosed;
-    synchronized (this) {
-      wasClosed = isClosed;
-      if (!wasClosed && tryAddEntry(call, sizeBytes, deadlineNanos)) {
-        return;
-      }
+    if (lock.callLocked(() -> !isClosed && tryAddEntry(call, sizeBytes, deadlineNanos))) {
+      return;
     }
-    if (wasClosed) {
+    if (isClosed) {
       call.startHandler().run();
     } else {
       refuseCall(call);
@@ -90,10 +90,8 @@ final class StartQueue {
 
   /** Starts all present and later calls, which the closed session fails. Called on the loop. */
   void close() {
-    synchronized (this) {
-      isClosed = true;
-    }
-    for (Call call; (call = pollOldestCall()) != null; ) {
+    isClosed = true;
+    for (Call call; (call = lock.<@Nullable Call>callLocked(this::pollOldestCall)) != null; ) {
       call.startHandler().run();
     }
   }
@@ -127,21 +125,24 @@ final class StartQueue {
     boolean hasRefusedCall = false;
     do {
       Call call;
-      if (hasBacklog && (call = pollExpiredCall()) != null) {
+      if (hasBacklog && (call = lock.<@Nullable Call>callLocked(this::pollExpiredCall)) != null) {
         refuseCall(call);
         // The next oldest calls have so little time left that their outcomes could be unknown.
         hasRefusedCall = true;
-      } else if ((call = hasRefusedCall ? pollLastExpiringCall() : pollOldestCall()) != null) {
+      } else if ((call =
+              lock.<@Nullable Call>callLocked(
+                  hasRefusedCall ? this::pollLastExpiringCall : this::pollOldestCall))
+          != null) {
         call.startHandler().run();
         startCount++;
       } else {
         break;
       }
     } while (startCount < MAX_SLICE_START_COUNT && loop.getMonotonicNanos() < endNanos);
-    finishSlice();
+    lock.runLocked(this::finishSlice);
   }
 
-  private synchronized void finishSlice() {
+  private void finishSlice() {
     isSlicePending = !entries.isEmpty();
     if (isSlicePending) {
       // Unlike a task, a timer runs only after the next input.
@@ -151,16 +152,16 @@ final class StartQueue {
     }
   }
 
-  private synchronized @Nullable Call pollOldestCall() {
+  private @Nullable Call pollOldestCall() {
     Entry entry = entries.pollFirst();
     return entry == null ? null : removeEntry(entry);
   }
 
-  private synchronized @Nullable Call pollLastExpiringCall() {
+  private @Nullable Call pollLastExpiringCall() {
     return entries.isEmpty() ? null : removeEntry(entriesByRefusalTime.last());
   }
 
-  private synchronized @Nullable Call pollExpiredCall() {
+  private @Nullable Call pollExpiredCall() {
     Entry entry = entries.isEmpty() ? null : entriesByRefusalTime.first();
     if (entry == null || loop.getMonotonicNanos() < entry.refusalNanos) {
       return null;

@@ -6,6 +6,8 @@ import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +80,62 @@ class StartQueueTest {
     loop.runTask();
 
     assertThat(startedIndexes).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void letsItsLoopPassAVirtualThreadWithoutACarrier() throws Exception {
+    CompletableFuture<Boolean> lockRelease = new CompletableFuture<>();
+    CompletableFuture<Boolean> carrierRelease = new CompletableFuture<>();
+    StartQueue sharedQueue = new StartQueue(loop, MAX_CALL_COUNT, () -> lockRelease.join() ? 0 : 1);
+    Runnable addition =
+        () -> sharedQueue.addCall(new StartQueue.Call(() -> {}, refusal -> {}), 1, 0);
+    while (sharedQueue.getCallCount() < StartQueueGrowth.MIN_SHEDDING_COUNT) {
+      addition.run();
+    }
+    try {
+      Thread lockHolder = new Thread(addition);
+      lockHolder.start();
+      awaitBlockedState(lockHolder);
+      awaitBlockedState(startVirtualThread(addition));
+      occupyCarriers(carrierRelease);
+      Thread loopThread = new Thread(loop::runTask);
+      loopThread.start();
+      awaitBlockedState(loopThread);
+
+      lockRelease.complete(true);
+
+      loopThread.join(20_000);
+      assertThat(loopThread.isAlive()).isFalse();
+    } finally {
+      lockRelease.complete(true);
+      carrierRelease.complete(true);
+    }
+  }
+
+  private static void occupyCarriers(CompletableFuture<?> release) throws Exception {
+    int carrierCount = Runtime.getRuntime().availableProcessors();
+    CountDownLatch starts = new CountDownLatch(carrierCount);
+    for (int index = 0; index < carrierCount; index++) {
+      startVirtualThread(
+          () -> {
+            starts.countDown();
+            while (!release.isDone()) {
+              Thread.onSpinWait();
+            }
+          });
+    }
+    starts.await();
+  }
+
+  /** This module is compiled for Java 17. */
+  private static Thread startVirtualThread(Runnable task) throws ReflectiveOperationException {
+    return (Thread) Thread.class.getMethod("startVirtualThread", Runnable.class).invoke(null, task);
+  }
+
+  private static void awaitBlockedState(Thread thread) throws InterruptedException {
+    while (thread.getState() == Thread.State.RUNNABLE) {
+      Thread.sleep(1);
+    }
   }
 
   private void addCalls(int count) {
