@@ -126,9 +126,9 @@ class SaturatedSessionTest extends ScriptedSessionFixture {
   }
 
   @Test
-  void acceptsABurstOneSecondAfterTheLastRefusal() {
+  void acceptsABurstOnceAllQueuedCallsHaveStarted() {
     startShedding();
-    loop.advanceMillis(1000);
+    loop.advanceMillis(1);
 
     List<CompletableFuture<Boolean>> results = submitTransactions(5000, 10_000);
     loop.advanceMillis(1);

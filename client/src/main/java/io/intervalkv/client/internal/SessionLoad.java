@@ -21,6 +21,9 @@ final class SessionLoad {
    */
   private static final int LARGE_BACKLOG_COUNT = 2048;
 
+  /** Applies while the start queue sheds, whose calls need more memory once they have started. */
+  private static final int MAX_DEQUEUED_WAITING_COUNT = 8 * LARGE_BACKLOG_COUNT;
+
   /** A step in the concurrency can span two periods. */
   private static final int MIN_LARGE_GROWTH_PERIOD_COUNT = 3;
 
@@ -219,9 +222,14 @@ final class SessionLoad {
       boolean isGrowing =
           growthPeriodCount >= minPeriodCount
               || Integer.bitCount(growthStepBits) >= MIN_GROWTH_PERIOD_COUNT;
+      boolean isQueueShedding = startQueue.isShedding();
       if (!isShedding
-          && ((isGrowing && areCallsSustained(addedCount)) || startQueue.isShedding())) {
+          && ((isGrowing && areCallsSustained(addedCount))
+              || (isQueueShedding && getWaitingCount() > MAX_DEQUEUED_WAITING_COUNT))) {
         startShedding();
+      }
+      if (isQueueShedding) {
+        maxBacklogCount = backlogCount; // The queue's peak would hide later growth.
       }
     }
     previousMaxBacklogCount = maxBacklogCount;

@@ -148,7 +148,7 @@ final class StartQueue {
       // Unlike a task, a timer runs only after the next input.
       loop.schedule(0, () -> runSlice(/* hasBacklog= */ true));
     } else {
-      growth.resetSteps();
+      growth.recordEmptyQueue();
     }
   }
 

@@ -55,7 +55,7 @@ final class StartQueueGrowth {
         return false;
       }
     }
-    resetSteps();
+    stepCount = 0;
     sheddingEndNanos = nowNanos + MAX_REFUSAL_GAP_NANOS;
     return true;
   }
@@ -68,7 +68,9 @@ final class StartQueueGrowth {
     expiredCount++;
   }
 
-  void resetSteps() {
+  /** The loop has time left, so further shedding would refuse batches that it can start. */
+  void recordEmptyQueue() {
+    sheddingEndNanos = Long.MIN_VALUE;
     stepCount = 0;
   }
 

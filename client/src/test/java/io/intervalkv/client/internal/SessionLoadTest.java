@@ -192,6 +192,26 @@ class SessionLoadTest {
     assertThat(load.isShedding()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2000, false", "20000, true"})
+  void shedsWithTheStartQueueOnlyIfManyAttemptsWait(int waitingCount, boolean isSheddingExpected) {
+    ManualEventLoop loop = new ManualEventLoop();
+    StartQueue queue = new StartQueue(loop, Long.MAX_VALUE, () -> 0);
+    SessionLoad load = new SessionLoad(loop, queue);
+    while (load.getWaitingCount() < waitingCount) {
+      load.markWaiting(new CommittingAttempt(0));
+    }
+    while (!queue.isShedding()) {
+      loop.advanceClocks(Duration.ofMillis(1));
+      queue.addCall(
+          new StartQueue.Call(() -> {}, refusal -> {}), 1, loop.getNanosAfterMillis(10_000));
+    }
+    load.recordDeferral(loop.getMonotonicNanos());
+    load.recordDeferral(loop.getNanosAfterMillis(200));
+
+    assertThat(load.isShedding()).isEqualTo(isSheddingExpected);
+  }
+
   private static SessionLoad createLoad(ManualEventLoop loop) {
     return new SessionLoad(loop, new StartQueue(loop, Long.MAX_VALUE, () -> 0));
   }
