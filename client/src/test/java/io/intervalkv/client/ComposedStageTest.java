@@ -302,6 +302,42 @@ class ComposedStageTest extends ScriptedSessionFixture {
   }
 
   @Test
+  @ExpectedToFail("the stages of allOf are not the client's, so nothing links them to the timeout")
+  void reportsNoRollbackIfATransactionAfterAllOfCommits() {
+    serviceReply.complete(true);
+    var stage =
+        startLookup(true)
+            .thenCompose(
+                value ->
+                    CompletableFuture.allOf(startLookup(true))
+                        .thenCompose(ignored -> startBooking()));
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    Throwable failure = awaitTimeout(stage);
+
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(1000);
+    assertThat(
+            failure instanceof OutcomeUnknownException || cluster.getCalls(Prepare.class).isEmpty())
+        .isTrue();
+  }
+
+  @Test
+  void leavesTheTransactionOfAnotherRequestThatWaitsForAllOfASharedStage() {
+    var shared = startLookup(true).thenCompose(value -> startLookup(true));
+    var otherRequest = CompletableFuture.allOf(shared).thenCompose(ignored -> startHold());
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(shared.copy())).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    answerState(Prepare.class, 1, createVote(15));
+    assertThat(getResult(otherRequest)).isTrue();
+  }
+
+  @Test
   void leavesASharedTransactionRunningAfterTheTimeoutOfAllOf() {
     var shared = startLookup(true).thenCompose(value -> startLookup(false));
 
