@@ -1,8 +1,8 @@
 package io.intervalkv.server.request;
 
 /**
- * Counts the requests of one loop that wait for an overdue decision. They have their own bound, so
- * that the outage of another shard neither throttles this loop nor fills its queues.
+ * Counts the requests of one loop that wait for an overdue decision or an election. They have their
+ * own bound, so that the outage of another shard neither throttles this loop nor fills its queues.
  */
 final class BlockedRequests {
   private final int maxCount;

@@ -53,6 +53,23 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     }
   }
 
+  /**
+   * Reports that the request waits for an election. That is no delay of the loop's log.
+   *
+   * @return false as for {@link #tryMarkBlocked}
+   */
+  public boolean tryMarkLeaderless() {
+    if (isSmallPrepare) {
+      isSmallPrepare = false;
+      connection.getAdmission().finishPrepare();
+    }
+    if (isLatencySample) {
+      isLatencySample = false;
+      connection.getTransfers().cancelLatencySample();
+    }
+    return !hasReply || tryMarkBlocked();
+  }
+
   InboundRequest createSuccessor() {
     return new InboundRequest(frame, frameBytes, countedBytes, connection);
   }

@@ -144,6 +144,10 @@ final class LargeTransfers {
     }
   }
 
+  void cancelLatencySample() {
+    isSampling = false;
+  }
+
   void finishLatencySample() {
     isSampling = false;
     long delayNanos = loop.getMonotonicNanos() - sampleStartNanos - roundTripNanos.getAsLong();
