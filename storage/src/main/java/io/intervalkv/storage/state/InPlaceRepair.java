@@ -39,6 +39,9 @@ final class InPlaceRepair {
   /** Stays at a damaged file, and is null once all files have been verified. */
   private @Nullable ScrubPosition scrubPosition = ScrubPosition.START;
 
+  private boolean hasUncorrectableFile;
+  private boolean areSnapshotsAdmitted;
+
   InPlaceRepair(StateStore store, ReplaceableEngine engine) {
     this.store = store;
     this.engine = engine;
@@ -47,7 +50,24 @@ final class InPlaceRepair {
 
   /** Returns whether the store needs no rewrite any more. */
   boolean isComplete() {
-    return scrubPosition == null && store.getReplicas().stream().noneMatch(damage::isLost);
+    return scrubPosition == null && !hasLostReplica();
+  }
+
+  boolean mayCorrectAllDamage() {
+    return !hasUncorrectableFile && !hasLostReplica();
+  }
+
+  private boolean hasLostReplica() {
+    return store.getReplicas().stream().anyMatch(damage::isLost);
+  }
+
+  /**
+   * Is like {@link #runRound}, but ends at a lost replica, whose snapshot would take the space of a
+   * rewrite.
+   */
+  void runCorrectionRound(Runnable callback) {
+    areSnapshotsAdmitted = false;
+    continueRound(callback);
   }
 
   /**
@@ -55,6 +75,7 @@ final class InPlaceRepair {
    * no rewrite.
    */
   void runRound(Runnable callback) {
+    areSnapshotsAdmitted = true;
     roundReplicas.clear();
     continueRound(callback);
   }
@@ -66,7 +87,9 @@ final class InPlaceRepair {
             .max(Comparator.comparing(damage::isAffected))
             .orElse(null);
     Runnable continuation = () -> continueRound(callback);
-    if (replica == null) {
+    if (!areSnapshotsAdmitted && hasLostReplica()) {
+      callback.run();
+    } else if (replica == null) {
       continueScrub(callback);
     } else if (damage.isLost(replica)) {
       releaseLostReplica(replica, continuation);
@@ -92,7 +115,13 @@ final class InPlaceRepair {
           store.getLoop().schedule(StoreRewrite.STEP_DELAY_NANOS, continuation);
         };
     Consumer<CorruptStorageException> damageHandler =
-        cause -> correctDamage(cause, isCorrected -> (isCorrected ? continuation : callback).run());
+        cause ->
+            correctDamage(
+                cause,
+                isCorrected -> {
+                  hasUncorrectableFile |= !isCorrected;
+                  (isCorrected ? continuation : callback).run();
+                });
     store
         .getBackgroundExecutor()
         .submit(

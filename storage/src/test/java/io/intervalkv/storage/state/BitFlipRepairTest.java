@@ -215,6 +215,39 @@ class BitFlipRepairTest {
     }
   }
 
+  @Test
+  void correctsATableWithoutACopyThatWouldBarelyFit() throws IOException {
+    try (OpenStore original = new OpenStore(originalDirectory)) {
+      flipLowestBit(listFiles(".sst").getLast(), 20);
+      original.maxCopyShare = 1.1;
+
+      StoreRewrite rewrite = original.startRewrite();
+      original.runtime.runUntil(() -> rewrite.findDamage() == null);
+
+      assertThat(rewrite.getRewriteCount()).isZero();
+      assertThat(original.computeChecksums()).isEqualTo(expectedChecksums);
+    }
+  }
+
+  @Test
+  void startsACopyThatBarelyFitsIfAReplicaIsLost() throws IOException {
+    try (OpenStore copy = openCopyWithDamagedValue(/* shardId= */ 5)) {
+      copy.maxCopyShare = 1.1;
+      copy.rewriteStore();
+      assertThat(copy.computeChecksums()).hasSize(REPLICA_COUNT - 1).doesNotContainKey(5);
+    }
+  }
+
+  @Test
+  void startsACopyThatBarelyFitsIfAFileCannotBeCorrected() throws IOException {
+    try (OpenStore original = new OpenStore(originalDirectory)) {
+      flipLowestBit(listFiles("CURRENT").getFirst(), 1);
+      original.maxCopyShare = 1.1;
+      original.rewriteStore();
+      assertThat(original.computeChecksums()).isEqualTo(expectedChecksums);
+    }
+  }
+
   private static void flipLowestBit(Path file, int offset) throws IOException {
     try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
       content.seek(offset);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
@@ -13,6 +14,7 @@ import io.intervalkv.storage.memory.MemoryEngine;
 import io.intervalkv.storage.memory.MemoryEngineDirectory;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreRewriteTest {
   private static final int BATCH_BYTES = 100;
@@ -50,6 +52,28 @@ class StoreRewriteTest {
     assertThat(disk.isDamaged()).isFalse();
     assertThat(disk.listKeys(KeySpace.ROWS)).hasSize(commitCount);
     assertThat(disk.listKeys(KeySpace.OUTCOMES)).hasSize(commitCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A running copy does not check the free space",
+      withExceptions = AssertionError.class)
+  void writesNoFurtherEntriesOfACopyToAFullDisk() {
+    writeCommits();
+    disk.corruptFilter();
+    StoreRewrite rewrite = new StoreRewrite(store, engine);
+    rewrite.reportDamage(new CorruptStorageException(disk.toString(), "injected damage"));
+    rewrite.startIfRequired();
+    runtime.awaitCompletion(
+        callback -> store.getWriteScheduler().submitTask(0, () -> {}, callback));
+
+    disk.setMaxCopyShare(0);
+    disk.setDiskSpace(new DiskSpace(0, 1 << 30));
+    for (int roundIndex = 0; roundIndex < 3 * INITIAL_ROUND_COUNT; roundIndex++) {
+      writeCommits();
+    }
+
+    assertThat(rewrite.getRewriteCount()).isZero();
   }
 
   @Test
