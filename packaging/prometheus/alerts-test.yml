@@ -284,6 +284,17 @@ tests:
               summary: "The node has found damaged files. Read its log, and check its disk."
   - interval: 1m
     input_series:
+      - {series: 'intervalkv_events_total{job="intervalkv", event="damage_detections"}', values: 0x4 1x4}
+    alert_rule_test:
+      - {alertname: IntervalKvFilesDamaged, eval_time: 4m}
+      - alertname: IntervalKvFilesDamaged
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "The node has found damaged files. Read its log, and check its disk."
+  - interval: 1m
+    input_series:
       - {series: 'intervalkv_events_total{job="intervalkv", event="state_rewrites"}', values: 1x70}
       - {series: 'process_start_time_seconds{job="intervalkv"}', values: 0x70}
     alert_rule_test:

@@ -83,8 +83,8 @@ groups:
         # A database that a node replaces at its start precedes the first sample, and may show no increase.
         expr: |
           intervalkv_damaged_stores > 0
-            or sum without (event) (increase(intervalkv_events_total{event="state_rewrites"}[1h])) > 0
-            or (sum without (event) (intervalkv_events_total{event="state_rewrites"}) > 0
+            or sum without (event) (increase(intervalkv_events_total{event=~"damage_detections|state_rewrites"}[1h])) > 0
+            or (sum without (event) (intervalkv_events_total{event=~"damage_detections|state_rewrites"}) > 0
               and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:

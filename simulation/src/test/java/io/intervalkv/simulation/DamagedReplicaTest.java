@@ -271,6 +271,22 @@ class DamagedReplicaTest {
     verifyRecovery();
   }
 
+  @Test
+  void countsRepairedLogDamageButNoPowerLoss() {
+    nodes.forEach(SimulatedNode::cutPower);
+    nodes.forEach(SimulatedNode::start);
+    verifyRecovery();
+    commitValues();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(200));
+    assertThat(cluster.getServerEventCount(CounterNames.DAMAGE_DETECTIONS)).isZero();
+
+    corruptLogEntry(nodes.getFirst(), 1);
+    cluster.getScheduler().advanceTime(Duration.ofMinutes(1));
+
+    assertThat(cluster.getServerEventCount(CounterNames.DAMAGED_STORES)).isZero();
+    assertThat(cluster.getServerEventCount(CounterNames.DAMAGE_DETECTIONS)).isPositive();
+  }
+
   /** The marker of the lost state is not flushed, so each start must detect the loss again. */
   @Test
   void recoversFromALostStateDespiteCrashesBeforeItsSnapshot() {

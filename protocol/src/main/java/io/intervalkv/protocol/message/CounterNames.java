@@ -71,6 +71,9 @@ public final class CounterNames {
   /** Damaged state databases that were replaced. */
   public static final String STATE_REWRITES = "state_rewrites";
 
+  /** The log segments and state databases in which damage was found, including repaired ones. */
+  public static final String DAMAGE_DETECTIONS = "damage_detections";
+
   public static final String SCRUBBED_BYTES = "scrubbed_bytes";
 
   /** Not a total: the wall clock by which all loops had last completed a scrub, or 0. */

@@ -53,6 +53,9 @@ public final class DamageMonitor {
   private boolean isLossRecordPending;
   private boolean hasUnrepairableFile;
 
+  /** Excludes the damage that the open log finds. */
+  private long detectionCount;
+
   /**
    * The rewrite count when the replaced files were last deleted. An earlier process may have left
    * some.
@@ -91,6 +94,7 @@ public final class DamageMonitor {
             storage.log.getScrubber()::scrubFile,
             NODE_SCRUB_BYTES_PER_SECOND / map.getNode(nodeId).loopCount());
     nextCheckNanos = loop.getMonotonicNanos() + CHECK_INTERVAL_NANOS;
+    detectionCount = hasLostLog || storage.log.getScrubber().hasDamagedSegment() ? 1 : 0;
     if (record.isStateDamaged) {
       rewrite.reportDamage(
           new CorruptStorageException(storage.engine.toString(), "its repair was interrupted"));
@@ -121,6 +125,7 @@ public final class DamageMonitor {
     }
     if (record.isStateDamaged != (damage != null)) {
       record.isStateDamaged = damage != null;
+      detectionCount += record.isStateDamaged ? 1 : 0;
       record.saveFile(() -> {});
     }
     hasLostLog = hasLostLog && !areReplicasComplete.getAsBoolean();
@@ -162,6 +167,10 @@ public final class DamageMonitor {
     counters.merge(
         CounterNames.STATE_REWRITES,
         rewrite.getRewriteCount() + (hasDiscardedEngine ? 1L : 0L),
+        Long::sum);
+    counters.merge(
+        CounterNames.DAMAGE_DETECTIONS,
+        detectionCount + storage.log.getScrubber().getDamageCount(),
         Long::sum);
     counters.merge(CounterNames.SCRUBBED_BYTES, scrubber.getVerifiedBytes(), Long::sum);
     counters.merge(

@@ -40,6 +40,11 @@ public final class LogScrubber {
     return chain.hasDamagedSegment();
   }
 
+  /** Returns the count of segments in which damage was found since the log was opened. */
+  public int getDamageCount() {
+    return chain.getDamageCount();
+  }
+
   /**
    * Checks that the manifest and the spare segment are intact, and that no segment file was
    * deleted. After a crash, recovery could not tell that a damaged spare held no batch. Call it

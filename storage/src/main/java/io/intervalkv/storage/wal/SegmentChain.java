@@ -42,6 +42,8 @@ final class SegmentChain {
   /** The lowest address that recovery would need, given the durable batches only. */
   private long requiredAddress;
 
+  private int damageCount;
+
   SegmentChain(
       LogSettings settings,
       LogState state,
@@ -93,6 +95,10 @@ final class SegmentChain {
     return nextSegment;
   }
 
+  int getDamageCount() {
+    return damageCount;
+  }
+
   boolean hasDamagedSegment() {
     for (int index = 0; index < segments.size(); index++) {
       if (segments.get(index).isDamaged) {
@@ -108,11 +114,13 @@ final class SegmentChain {
       LOGGER.error("{}. The segment holds no batch, and is replaced", cause.getMessage());
       nextSegment = null;
       isSpareDiscarded = true;
+      damageCount++;
       startMaintenance();
     } else if (!segment.isDamaged && segments.contains(segment)) {
       LOGGER.error(
           "{}. The segment is released after the next flush of the state", cause.getMessage());
       segment.isDamaged = true;
+      damageCount++;
       startMaintenance();
     }
   }
