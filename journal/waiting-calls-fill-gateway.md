@@ -11,8 +11,7 @@ Ending the waiting calls instead would free nothing: commits, idempotent request
 **Cost and limits.** Up to twice `--max-calls` calls are open, and each access looks up its shard (not measured). A session detects an outage after about 1 s, and
 until then the calls count.
 
-**Open.** Calls that wait on a healthy shard for a key of an undecided transaction count too. The session would have to report such waits by key, so that
-the gateway can refuse further reads of that key; that was not built. `servesAFreeKeyWhileCallsWaitForAKeyThatAnOutageHolds` is expected to fail.
+Calls that wait on a healthy shard for a held key are [a separate case](held-key-fills-gateway.md).
 
 **Test.** `GatewayIsolationTest` and `CallBudgetTest`; both fail if stalled calls count. The former now waits for the detection of the outage, which its
 expected-failure form did not. It also covers a blind write, a snapshot, the refusal and the recovery.
