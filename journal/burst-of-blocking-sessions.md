@@ -34,8 +34,10 @@ Not kept, because two runs each showed no clear gain: a refusal without any back
 and that with half the proxy's target delay (4 and 3 s).
 
 **Tests.** `SessionLoadTest`: `shedsBacklogThatGrowsInLargeStepsBetweenPauses`, `shedsUntilNoAttemptWasDeferredForASecond`. `AdmissionTest.exemptsRetryFromAdmissionAfterTwoConflicts`.
-`AdmissionBackoffTest.endsTheBackoffsOfLongWaitsInGroups`. The simulator has no shared CPU, and so cannot show the collapse itself.
+`AdmissionBackoffTest.endsTheBackoffsOfLongWaitsInGroups`.
 
 **Cost.** Under overload, a retry can be refused with `DatabaseOverloadedException`. A concurrency that rises in five steps within 3 s is shed.
 
-**Limit.** During the burst, only 700 to 6,200 transactions commit per second.
+**Limit.** During the burst, only 700 to 6,200 transactions commit per second. No test shows that, because the simulator has no collector and no blocking threads,
+and its refusals take no CPU. `SharedClientCpuTest` shows the slow recovery, as an expected failure: in the second second after a burst, 40 sessions that
+share one CPU have latencies above 1 s, and a single session stays under 100 ms.

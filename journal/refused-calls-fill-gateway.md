@@ -26,5 +26,6 @@ In each run, the goodput was back at its peak in the second period after the ove
 **Open.** No delay slows arrivals at a fixed rate, so their refusals still take the CPU. A limit on the streams of an HTTP/2 connection would queue them in the caller,
 but could not report `OVERLOADED`, and would not bound many connections. And 9,000 admitted calls halve the goodput without any refusal; collector pauses
 of 100 to 200 ms every 0.7 s explain a part of that. Both are ratios of CPU time, which no deterministic test shows: the simulator has no gateway.
+A test that counts the refused streams, or their tasks on a loop, would prescribe one remedy, and could pass while the goodput still falls.
 
 **Tests.** `CallBudgetTest.admitsACallWhileRefusedOnesAreOpen` fails if all open calls count. `RefusalPacerTest.delaysTheSameAnswersAfterManyRefusals` fails without the delay.
