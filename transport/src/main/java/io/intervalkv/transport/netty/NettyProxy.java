@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The threads and the listener of {@code intervalkv proxy}. */
@@ -120,8 +121,9 @@ public final class NettyProxy implements AutoCloseable {
   private void startListener(ProxySettings settings, boolean isTlsRequired, ClusterMap map)
       throws BindException {
     List<Acceptor> acceptors = new ArrayList<>();
+    AtomicReference<ClusterMap> latestMap = new AtomicReference<>(map);
     for (NettyEventLoop loop : loops) {
-      MemberLocator locator = new MemberLocator(loop, loop, settings.cluster().seeds(), map);
+      MemberLocator locator = new MemberLocator(loop, loop, settings.cluster().seeds(), latestMap);
       loop.execute(locator::scheduleReloads);
       acceptors.add(new ProxyAcceptor(loop, loop, locator));
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,20 +38,30 @@ public final class MemberLocator {
   private final Connector connector;
   private final List<NodeAddress> seeds;
   private final List<Lookup> lookups = new ArrayList<>();
-  private ClusterMap map;
+  private final AtomicReference<ClusterMap> latestMap;
   private EventLoop.@Nullable Timer searchTimeout;
   private long nextReloadNanos;
 
+  /**
+   * @param latestMap is shared by all loops of the proxy
+   */
   public MemberLocator(
-      EventLoop loop, Connector connector, List<NodeAddress> seeds, ClusterMap map) {
+      EventLoop loop,
+      Connector connector,
+      List<NodeAddress> seeds,
+      AtomicReference<ClusterMap> latestMap) {
     this.loop = loop;
     this.connector = connector;
     this.seeds = List.copyOf(seeds);
-    this.map = map;
+    this.latestMap = latestMap;
   }
 
   public long getClusterId() {
-    return map.getClusterId();
+    return getMap().getClusterId();
+  }
+
+  private ClusterMap getMap() {
+    return Objects.requireNonNull(latestMap.get());
   }
 
   /**
@@ -68,6 +79,7 @@ public final class MemberLocator {
   /** For {@link Endpoints#NONE}, finds a node that has just answered. */
   public void locateEndpoint(int endpoint, AddressHandler handler) {
     int nodeId = Endpoints.getNodeId(endpoint);
+    ClusterMap map = getMap();
     if (map.hasNode(nodeId)) {
       handler.handleAddress(map.getNode(nodeId).address());
     } else {
@@ -87,7 +99,7 @@ public final class MemberLocator {
       return;
     }
     Set<NodeAddress> addresses = new LinkedHashSet<>(seeds);
-    map.getNodes().forEach(node -> addresses.add(node.address()));
+    getMap().getNodes().forEach(node -> addresses.add(node.address()));
     ClusterMapLoader search =
         new ClusterMapLoader(
             loop,
@@ -109,9 +121,8 @@ public final class MemberLocator {
   }
 
   private void handleMap(NodeAddress sender, ClusterMap newMap) {
-    if (newMap.getEpoch() > map.getEpoch()) {
-      map = newMap;
-    }
+    ClusterMap map =
+        latestMap.updateAndGet(oldMap -> newMap.getEpoch() > oldMap.getEpoch() ? newMap : oldMap);
     for (Lookup lookup : finishSearch()) {
       if (lookup.nodeId() == Endpoints.getNodeId(Endpoints.NONE)) {
         lookup.handler().handleAddress(sender);
