@@ -9,8 +9,6 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.tls.TlsDirectory;
 import io.netty.channel.SingleThreadEventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -336,11 +334,11 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   }
 
   /** Replaces Netty's task phase, which swallows exceptions and may delay I/O for a second. */
-  private final class IoLoop extends SingleThreadIoEventLoop {
+  private final class IoLoop extends DrainingIoLoop {
     IoLoop(String threadName, boolean isDaemon) {
       super(
-          null,
-          new DefaultThreadFactory(threadName, isDaemon),
+          threadName,
+          isDaemon,
           executor -> new LockingIoHandler(new DeferringIoHandler(executor, poller)));
     }
 

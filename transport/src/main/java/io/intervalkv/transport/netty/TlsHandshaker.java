@@ -14,7 +14,6 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.SocketAddress;
 import java.nio.channels.ClosedChannelException;
@@ -44,10 +43,7 @@ final class TlsHandshaker {
   TlsHandshaker(String threadName, TlsDirectory directory) {
     this.directory = directory;
     this.ioLoop =
-        new SingleThreadIoEventLoop(
-            null,
-            new DefaultThreadFactory(threadName, /* daemon= */ true),
-            Sockets.createIoHandlerFactory());
+        new DrainingIoLoop(threadName, /* isDaemon= */ true, Sockets.createIoHandlerFactory());
     this.queue = new HandshakeQueue(ioLoop);
   }
 
