@@ -159,6 +159,9 @@ public final class NodeProcess {
               if (!Polling.waitUntil(() -> hasExited(process), EXIT_TIMEOUT)) {
                 killProcess(process);
               }
+              if (child != null && !child.isAlive() && child.exitValue() == 0) {
+                child = null; // A requested exit is no failure for checkNotFailed.
+              }
             });
     try {
       Files.deleteIfExists(getPidFile());
