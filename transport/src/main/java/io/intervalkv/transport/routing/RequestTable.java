@@ -16,6 +16,10 @@ final class RequestTable {
     return requestCount >= MAX_REQUEST_COUNT || totalBytes >= MAX_BYTES;
   }
 
+  boolean isHalfFull() {
+    return requestCount >= MAX_REQUEST_COUNT / 2 || totalBytes >= MAX_BYTES / 2;
+  }
+
   int getRequestCount() {
     return requestCount;
   }

@@ -34,6 +34,11 @@ final class ShardRoute {
   /** Applies while all requests may be queued for intents, which explains the leader's silence. */
   private static final long MAX_QUEUED_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
+  // In an outage some request is always due, and a scan in each sweep would saturate the loop.
+  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MIN_OUTAGE_REQUEST_COUNT = 256;
+  private static final long OUTAGE_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final int shardId;
   private final LatencyEstimator latency;
   private final IntrusiveList<PendingRequest> requests = new IntrusiveList<>();
@@ -71,6 +76,9 @@ final class ShardRoute {
 
   /** No request needs to be sent or expired before this time. */
   private long nextScanNanos = Long.MAX_VALUE;
+
+  /** Postpones {@link #nextScanNanos} during an outage. */
+  private long minScanNanos;
 
   private Reply.@Nullable Failure lastFailure;
 
@@ -298,12 +306,16 @@ final class ShardRoute {
     if (requests.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    return Math.min(nextScanNanos, computeSearchDueNanos());
+    return Math.min(Math.max(nextScanNanos, minScanNanos), computeSearchDueNanos());
   }
 
   /** Sends what is due, and moves requests whose deadline has passed to {@code expiredRequests}. */
   void sweepRequests(long nowNanos, List<PendingRequest> expiredRequests) {
-    if (nowNanos >= nextScanNanos) {
+    if (nowNanos >= Math.max(nextScanNanos, minScanNanos)) {
+      if (requests.getSize() > MIN_OUTAGE_REQUEST_COUNT
+          && getSilenceNanos(nowNanos) > MIN_OUTAGE_NANOS) {
+        minScanNanos = nowNanos + OUTAGE_SCAN_INTERVAL_NANOS;
+      }
       nextScanNanos = Long.MAX_VALUE;
       for (PendingRequest request : requests) {
         if (nowNanos >= request.deadlineNanos) {
@@ -363,6 +375,7 @@ final class ShardRoute {
 
   private void recordReply(long nowNanos) {
     lastReplyNanos = nowNanos;
+    minScanNanos = 0;
     wasUnavailable = false;
     silenceStartNanos = requests.isEmpty() ? 0 : nowNanos;
     canFollowHint = true;

@@ -357,6 +357,14 @@ public final class ShardRouter implements ShardRequester {
       failRequest(handler, isClosed ? "the router is closed" : "too many requests are pending");
       return 0;
     }
+    // The other half is left to the shards that answer, and to commits and their outcomes.
+    if (requests.isHalfFull()
+        && (request instanceof Request.Read || request instanceof Request.Scan)
+        && !(handler instanceof AvailabilityProbe)
+        && isUnavailable(route)) {
+      failRequest(handler, "the shard is unavailable, and too many requests are pending");
+      return 0;
+    }
     PendingRequest pending =
         new PendingRequest(
             requests.allocateRequestId(),

@@ -3,6 +3,7 @@ package io.intervalkv.transport.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -12,8 +13,10 @@ import io.intervalkv.transport.testing.ManualEventLoop;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import io.intervalkv.transport.testing.ScriptedCluster.Call;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -344,6 +347,42 @@ class ShardRouterTest {
     assertThat(routers).hasSize(1);
     routers.get(0).close();
     assertThat(loop.getTaskCount()).isZero();
+  }
+
+  @Test
+  void keepsCapacityForOtherRequestsThanReadsOfAnUnavailableShard() {
+    sendRequests(1);
+    loop.advanceMillis(1500);
+    Request read = new Request.Read(0, Request.Read.LATEST, List.of(Key.of("key")));
+    for (int index = 0; index < 256 * 1024; index++) {
+      router.sendRequest(1, read, loop.getNanosAfterMillis(10_000), handler);
+    }
+    int pendingCount = router.getPendingRequestCount();
+
+    router.sendRequest(2, read, loop.getNanosAfterMillis(10_000), handler);
+    sendRequests(1);
+
+    assertThat(router.getPendingRequestCount()).isEqualTo(pendingCount + 2);
+  }
+
+  @Test
+  void expiresTheBacklogOfAnUnavailableShardInFewScans() {
+    for (int index = 0; index < 2000; index++) {
+      router.sendRequest(
+          1,
+          new Request.ReportResolved(1, index, 0),
+          loop.getNanosAfterMillis(2000 + index),
+          handler);
+    }
+    loop.advanceMillis(2000);
+    Set<Integer> timeoutCounts = new HashSet<>();
+    for (int millis = 1; millis <= 1000; millis++) {
+      loop.advanceMillis(1);
+      assertThat(timeouts.size()).isBetween(millis - 110, millis + 1);
+      timeoutCounts.add(timeouts.size());
+    }
+
+    assertThat(timeoutCounts).hasSizeLessThanOrEqualTo(11);
   }
 
   private void sendRequests(int requestCount) {
