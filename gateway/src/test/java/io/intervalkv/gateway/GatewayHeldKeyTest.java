@@ -29,6 +29,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The calls that wait for a key on an available shard. */
 class GatewayHeldKeyTest {
@@ -92,6 +93,37 @@ class GatewayHeldKeyTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The first call for each held key is admitted, and then counts toward --max-calls",
+      withExceptions = AssertionError.class)
+  void servesAFreeKeyWhileEachCallWaitsForADifferentHeldKey() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(4, 8);
+        Database database = cluster.connect();
+        TestGateway gateway = new TestGateway(cluster, MAX_CALL_COUNT, 32 << 20)) {
+      ClusterMap map = database.getClusterMap();
+      List<ShardInfo> unavailableShards = stopTwoNodes(cluster, map);
+      String partition = findKey(map, shard -> !unavailableShards.contains(shard));
+      holdKeys(database, partition, findKey(map, unavailableShards::contains));
+
+      var options = TransactionOptions.newBuilder().setTimeoutMs(120_000);
+      for (int index = 0; index < 2 * MAX_CALL_COUNT; index++) {
+        var read = createRowRead(partition, "held" + index).setOptions(options);
+        gateway.openStream().call().write(read.build());
+        Thread.sleep(CALL_INTERVAL_MILLIS);
+      }
+      gateway.waitUntil(budget -> budget.getStalledCount() == MAX_CALL_COUNT);
+
+      assertThat(gateway.sendRequest(createRowRead(partition, "free")).getError().getMessage())
+          .isEmpty();
+    }
+  }
+
+  private static TransactRequest.Builder createRowRead(String partition, String sort) {
+    var key = createKey(partition).toBuilder().setSort(ByteString.copyFromUtf8(sort));
+    return createRead().setRead(Read.newBuilder().addKeys(key));
+  }
+
   /** Leaves a transaction undecided. Requires a session that saw no outage. */
   private static void holdKeys(Database database, String partition, String unavailableKey) {
     database.runTransaction(
@@ -104,6 +136,9 @@ class GatewayHeldKeyTest {
             io.intervalkv.client.TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(3)));
     assertThat(holder.get(Key.of(partition, "read"))).isEmpty();
     holder.put(Key.of(partition), new byte[0]);
+    for (int index = 0; index < 2 * MAX_CALL_COUNT; index++) {
+      holder.put(Key.of(partition, "held" + index), new byte[0]);
+    }
     holder.put(Key.of(unavailableKey), new byte[0]);
     assertThat(holder.commit()).isInstanceOf(CommitResult.Unknown.class);
   }
