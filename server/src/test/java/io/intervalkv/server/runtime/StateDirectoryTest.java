@@ -1,5 +1,6 @@
 package io.intervalkv.server.runtime;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,20 +88,41 @@ class StateDirectoryTest {
     Path state = findFlushedState(cluster);
     Path manifest = state.resolve(Files.readString(state.resolve("CURRENT")).strip());
     byte[] content = Files.readAllBytes(manifest);
-    Files.write(manifest, Arrays.copyOf(content, content.length / 2));
-    List<String> fileNames = LocalDirectory.openDirectory(state).listFiles();
+    // The record of each table names its checksum function.
+    int firstTableOffset = new String(content, ISO_8859_1).indexOf("FileChecksum");
 
-    verifyStartFails(
-        cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT),
-        cluster.getDirectory(1),
-        "it has lost records: shard");
+    verifyTruncationIsRefused(manifest, Arrays.copyOf(content, firstTableOffset), "shard");
+    // A background compaction may have replaced the tables of the first half.
+    verifyTruncationIsRefused(
+        manifest, Arrays.copyOf(content, content.length / 2), "shard|it references deleted files");
 
-    assertThat(LocalDirectory.openDirectory(state).listFiles()).isEqualTo(fileNames);
     Files.write(manifest, content);
     cluster.startNodes(1);
     try (TestClient client = cluster.connectClient()) {
       assertThat(client.readValue(KEY)).isEqualTo(VALUE);
     }
+  }
+
+  private void verifyTruncationIsRefused(Path manifest, byte[] content, String reasonPattern)
+      throws IOException {
+    Files.write(manifest, content);
+    Path state = findFlushedState(cluster);
+    List<String> fileNames = listFilesWithoutTrash(state);
+
+    verifyStartFails(
+            cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT),
+            cluster.getDirectory(1),
+            manifest.getFileName() + " is corrupt")
+        .hasMessageFindingMatch("it has lost records: (" + reasonPattern + ")");
+
+    assertThat(listFilesWithoutTrash(state)).isEqualTo(fileNames);
+  }
+
+  /** Any opening, also a read-only one, finishes the deletion of compacted files. */
+  private static List<String> listFilesWithoutTrash(Path state) {
+    return LocalDirectory.openDirectory(state).listFiles().stream()
+        .filter(name -> !name.endsWith(".trash"))
+        .toList();
   }
 
   /** Writes until one loop has recorded a flush. The second one starts after that. */
@@ -125,8 +148,10 @@ class StateDirectoryTest {
         .count();
   }
 
-  private void verifyStartFails(NodeConfig config, Path dataDirectory, String expectedMessage) {
-    assertThatThrownBy(() -> NodeServer.start(config, cluster.getAddress(1), dataDirectory).close())
+  private AbstractThrowableAssert<?, ?> verifyStartFails(
+      NodeConfig config, Path dataDirectory, String expectedMessage) {
+    return assertThatThrownBy(
+            () -> NodeServer.start(config, cluster.getAddress(1), dataDirectory).close())
         .isInstanceOf(NodeStartupException.class)
         .hasMessageContaining(expectedMessage);
   }
