@@ -145,7 +145,7 @@ public final class StateStore {
             engine,
             keys,
             settings,
-            () -> settings.getMaxDeletedRangeBytes() / Math.max(1, replicaCount));
+            () -> settings.maxDeletedRangeBytes() / Math.max(1, replicaCount));
     ReplicaStorage.LoadedState loaded = ReplicaStorage.LoadedState.createIncomplete(null);
     CorruptStorageException error = null;
     try {

@@ -11,20 +11,36 @@ import java.util.concurrent.TimeUnit;
  * @param maxPendingBytes the unwritten size of all replicas above which the store reports
  *     backpressure
  * @param minDeletedRangeKeyCount the adjacent deleted keys that are recorded for scans to skip
+ * @param maxDeletedRangeBytes the memory for those records, which all replicas share equally
  */
 public record StateStoreSettings(
-    long writeDelayNanos, long batchBytes, long maxPendingBytes, int minDeletedRangeKeyCount) {
+    long writeDelayNanos,
+    long batchBytes,
+    long maxPendingBytes,
+    int minDeletedRangeKeyCount,
+    long maxDeletedRangeBytes) {
   public static final StateStoreSettings DEFAULT =
       new StateStoreSettings(TimeUnit.SECONDS.toNanos(10), 32L << 20, 192L << 20);
 
   public StateStoreSettings {
     ArgumentChecks.checkMinimum("minDeletedRangeKeyCount", minDeletedRangeKeyCount, 1);
+    ArgumentChecks.checkMinimum("maxDeletedRangeBytes", maxDeletedRangeBytes, 0);
     if (writeDelayNanos < 0 || batchBytes <= 0 || maxPendingBytes < batchBytes) {
       throw new IllegalArgumentException(
           ("expected writeDelayNanos >= 0 and 0 < batchBytes <= maxPendingBytes, but got"
                   + " writeDelayNanos=%d, batchBytes=%d, maxPendingBytes=%d")
               .formatted(writeDelayNanos, batchBytes, maxPendingBytes));
     }
+  }
+
+  public StateStoreSettings(
+      long writeDelayNanos, long batchBytes, long maxPendingBytes, int minDeletedRangeKeyCount) {
+    this(
+        writeDelayNanos,
+        batchBytes,
+        maxPendingBytes,
+        minDeletedRangeKeyCount,
+        computeDeletedRangeBytes(maxPendingBytes));
   }
 
   public StateStoreSettings(long writeDelayNanos, long batchBytes, long maxPendingBytes) {
@@ -39,11 +55,11 @@ public record StateStoreSettings(
             writeDelayNanos,
             Math.clamp(memoryBytes / 6, 1, batchBytes),
             memoryBytes,
-            minDeletedRangeKeyCount);
+            minDeletedRangeKeyCount,
+            Math.min(maxDeletedRangeBytes, computeDeletedRangeBytes(memoryBytes)));
   }
 
-  /** Returns the memory that the {@link DeletedRangeIndex}es of all replicas share equally. */
-  long getMaxDeletedRangeBytes() {
+  private static long computeDeletedRangeBytes(long maxPendingBytes) {
     return Math.max(1 << 20, maxPendingBytes / 16);
   }
 
