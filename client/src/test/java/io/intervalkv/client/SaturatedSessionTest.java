@@ -149,10 +149,23 @@ class SaturatedSessionTest extends ScriptedSessionFixture {
     results.forEach(result -> assertFailure(result, IllegalStateException.class));
   }
 
+  @Test
+  void refusesNoCallDuringAStallOfItsLoop() {
+    List<CompletableFuture<Boolean>> results = new ArrayList<>();
+    for (int step = 0; step < 16; step++) {
+      loop.advanceClocks(Duration.ofMillis(250));
+      results.addAll(submitTransactions(1100, 10_000));
+    }
+    loop.advanceMillis(1);
+
+    assertThat(results.stream().filter(result -> !result.isCompletedExceptionally()).count()).isEqualTo(results.size()).isEqualTo(startedBodyCount);
+  }
+
   private void startShedding() {
     for (int step = 0; step < 12; step++) {
       loop.advanceClocks(Duration.ofMillis(200));
       submitTransactions(1100, 10_000);
+      runUntilBodyCount(startedBodyCount + 1);
     }
   }
 

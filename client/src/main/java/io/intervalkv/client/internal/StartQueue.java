@@ -145,6 +145,7 @@ final class StartQueue {
   private void finishSlice() {
     isSlicePending = !entries.isEmpty();
     if (isSlicePending) {
+      growth.recordSlice();
       // Unlike a task, a timer runs only after the next input.
       loop.schedule(0, () -> runSlice(/* hasBacklog= */ true));
     } else {

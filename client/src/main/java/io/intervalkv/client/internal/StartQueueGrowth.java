@@ -29,6 +29,9 @@ final class StartQueueGrowth {
   /** The calls since the first step that were the oldest ones when their wait expired. */
   private long expiredCount;
 
+  /** A stall of the loop is at most one step, because its calls are a finite burst. */
+  private boolean hasSliceSinceStep;
+
   private int stepCount;
   private long stepNanos;
   private long stepExcessCount;
@@ -60,6 +63,10 @@ final class StartQueueGrowth {
     return true;
   }
 
+  void recordSlice() {
+    hasSliceSinceStep = true;
+  }
+
   void recordRefusal() {
     refusedCount++;
   }
@@ -79,10 +86,11 @@ final class StartQueueGrowth {
       stepCount = 0;
       refusedCount = 0;
       expiredCount = 0;
-    } else if (nowNanos - stepNanos < MIN_STEP_INTERVAL_NANOS || !hasGrown(queuedCount)) {
+    } else if (nowNanos - stepNanos < MIN_STEP_INTERVAL_NANOS || !hasSliceSinceStep || !hasGrown(queuedCount)) {
       return;
     }
     stepCount++;
+    hasSliceSinceStep = false;
     stepNanos = nowNanos;
     stepExcessCount = queuedCount + refusedCount;
     stepOpenCallCount = openCallCounter.getAsInt();

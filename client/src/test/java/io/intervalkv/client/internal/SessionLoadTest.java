@@ -201,8 +201,12 @@ class SessionLoadTest {
     while (load.getWaitingCount() < waitingCount) {
       load.markWaiting(new CommittingAttempt(0));
     }
-    while (!queue.isShedding()) {
-      loop.advanceClocks(Duration.ofMillis(1));
+    for (int count = 1; !queue.isShedding(); count++) {
+      assertThat(count).isLessThan(100_000);
+      if (count % 1000 == 0) {
+        loop.advanceClocks(Duration.ofMillis(200));
+        loop.runTask();
+      }
       queue.addCall(
           new StartQueue.Call(() -> {}, refusal -> {}), 1, loop.getNanosAfterMillis(10_000));
     }

@@ -20,6 +20,7 @@ class StartQueueTest {
   private int openCallCount = 30_000;
   private final StartQueue queue = new StartQueue(loop, MAX_CALL_COUNT, () -> openCallCount);
   private Duration startDuration = Duration.ZERO;
+  private long timeoutMillis = 10_000;
   private int nextIndex;
   private int refusedCount;
 
@@ -41,7 +42,8 @@ class StartQueueTest {
     for (int step = 0; step < 20; step++) {
       loop.advanceClocks(Duration.ofMillis(200));
       openCallCount -= endedCount;
-      addCalls(addedCount);
+      addCalls(addedCount + 128);
+      loop.runTask();
     }
 
     assertThat(refusedCount > 0).isEqualTo(isSheddingExpected);
@@ -50,18 +52,19 @@ class StartQueueTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "200, 1"})
   void shedsAfterExpiriesOnlyIfItGrewInSteps(int intervalMillis, int expectedShedCount) {
+    timeoutMillis = 2000;
     for (int step = 0; step < 4; step++) {
       addCalls(2000);
       loop.advanceClocks(Duration.ofMillis(intervalMillis + 1));
+      loop.runTask();
     }
-    loop.runTask();
     loop.advanceClocks(Duration.ofMillis(1500 - 4 * (intervalMillis + 1)));
     loop.runTask();
-    assertThat(refusedCount).isEqualTo(2000 - 128);
-    assertThat(startedIndexes.get(128)).as("the call with the most time left").isEqualTo(7999);
+    assertThat(refusedCount).isEqualTo(2000 - 512);
+    assertThat(startedIndexes.get(512)).as("the call with the most time left").isEqualTo(7999);
 
     addCalls(1);
-    assertThat(refusedCount).isEqualTo(2000 - 128 + expectedShedCount);
+    assertThat(refusedCount).isEqualTo(2000 - 512 + expectedShedCount);
   }
 
   @Test
@@ -149,7 +152,7 @@ class StartQueueTest {
       queue.addCall(
           new StartQueue.Call(startHandler, refusal -> refusedCount++),
           1,
-          loop.getNanosAfterMillis(2000));
+          loop.getNanosAfterMillis(timeoutMillis));
     }
   }
 }
