@@ -158,7 +158,9 @@ class SaturatedSessionTest extends ScriptedSessionFixture {
     }
     loop.advanceMillis(1);
 
-    assertThat(results.stream().filter(result -> !result.isCompletedExceptionally()).count()).isEqualTo(results.size()).isEqualTo(startedBodyCount);
+    assertThat(results.stream().filter(result -> !result.isCompletedExceptionally()).count())
+        .isEqualTo(results.size())
+        .isEqualTo(startedBodyCount);
   }
 
   private void startShedding() {

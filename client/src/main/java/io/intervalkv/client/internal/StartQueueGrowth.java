@@ -86,7 +86,9 @@ final class StartQueueGrowth {
       stepCount = 0;
       refusedCount = 0;
       expiredCount = 0;
-    } else if (nowNanos - stepNanos < MIN_STEP_INTERVAL_NANOS || !hasSliceSinceStep || !hasGrown(queuedCount)) {
+    } else if (nowNanos - stepNanos < MIN_STEP_INTERVAL_NANOS
+        || !hasSliceSinceStep
+        || !hasGrown(queuedCount)) {
       return;
     }
     stepCount++;
