@@ -11,5 +11,5 @@
 **Eviction.** 40 keys never fill 1 MiB. The limit is now a component of `StateStoreSettings`, with the same values in production.
 
 **Shedding stays unreached.** A session sheds after its backlog has grown in five periods. A seed's session has a fixed concurrency of 1 to 3, and
-its backlog never grew in two periods in a row. So seeds would need a workload with a fixed arrival rate, not only smaller thresholds.
+no deferral followed two periods of growth in a row. So seeds would need a workload with a fixed arrival rate, not only smaller thresholds.
 Only scripted tests cover shedding.

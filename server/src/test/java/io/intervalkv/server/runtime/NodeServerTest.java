@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,19 +98,23 @@ class NodeServerTest {
   }
 
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void stopsAndReportsFatalErrorFromLog() throws IOException {
     cluster.stopNodes(1);
     NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
     Path logDirectory = cluster.getDirectory(1).resolve("loop-0", "log");
-    Path segment =
-        logDirectory.resolve(
-            LocalDirectory.openDirectory(logDirectory).listFiles().stream()
-                .filter(name -> name.startsWith("segment-"))
-                .findFirst()
-                .orElseThrow());
-    byte[] bytes = Files.readAllBytes(segment);
-    Arrays.fill(bytes, (byte) 1);
-    Files.write(segment, bytes);
+    // After a flush of the state, which may precede the stop, no replica needs the first segment.
+    List<Path> segments =
+        LocalDirectory.openDirectory(logDirectory).listFiles().stream()
+            .filter(name -> name.startsWith("segment-"))
+            .map(logDirectory::resolve)
+            .toList();
+    Map<Path, byte[]> damagedContents = new HashMap<>();
+    for (Path segment : segments) {
+      byte[] bytes = Files.readAllBytes(segment);
+      Arrays.fill(bytes, (byte) 1);
+      damagedContents.put(Files.write(segment, bytes), bytes);
+    }
 
     try (NodeServer server =
         NodeServer.start(config, cluster.getAddress(1), cluster.getDirectory(1))) {
@@ -116,7 +122,7 @@ class NodeServerTest {
           .hasCauseInstanceOf(CorruptStorageException.class)
           .hasMessageContaining("replication factor 1");
     }
-    assertThat(segment).hasBinaryContent(bytes);
+    damagedContents.forEach((segment, bytes) -> assertThat(segment).hasBinaryContent(bytes));
   }
 
   @ParameterizedTest
