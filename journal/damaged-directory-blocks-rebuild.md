@@ -1,17 +1,18 @@
-# The directory `damaged/` kept the space that a rebuild needed
+# The directory `damaged/` keeps the space that a rebuild needs
 
 **Found by** an independent tester. A node with 300 MiB of rows and 250 MiB free lost both copies of `node.meta`. Snapshots filled its disk, and it stayed down.
 
-**Cause.** Such a node moves all its files to `damaged/`, which only an operator deleted, because it may hold the last copy of a shard.
+**Cause.** Such a node moves all its files to `damaged/`, which only an operator deletes, because it may hold the last copy of a shard.
 
-**Fix.** The restarted node gets the cluster map from its peers. Once each of its shards has had a leader for 10 s, and the disk is below its reserve plus 128 MiB per loop,
-`DamagedFilesCleaner` deletes the directory. The empty replicas count in no majority, so such a leader has all commits without them.
-During the first minute, snapshots wait for that deletion at the same limit, because they could fill the disk before it.
+**Attempt, reverted.** `f5acfeb4` deleted the directory on an almost full disk once each of the node's shards had had a leader for 10 s. `62549f2b` let snapshots wait for that.
+An independent tester broke both:
 
-**Tests.** `DamagedFilesDeletionTest`, two of whose cases fail without the fix, as does `RebuildDiskSpaceTest.storesNoChunkOnAnAlmostFullDiskUntilDamagedFilesAreDeleted`.
-`DataDirectoryTest.returnsTheSpaceOfDamagedFilesOnlyOnRequest` replaces an expected failure
+- **The node deleted the only copy of 577 MiB,** 7 s after all its peers had died. A replica that cannot campaign remembers a dead leader forever, so one heartbeat per shard sufficed.
+  The tests had used a founding member, which campaigns.
+- The wait ended before the next measurement of the disk, so the snapshots were discarded, and the rebuild paused for 5 to 10 minutes.
+
+Requiring recent heartbeats would cure the first case. But the deletion would still precede the new copy, and the bug only keeps one node down.
+
+**Open.** The disk fills because [a voter's snapshots ignore the free space](voter-snapshot-fills-disk.md), which
+`RebuildDiskSpaceTest.storesNoSnapshotOnTheFullDiskOfAReturningVoter` shows as an expected failure. `DataDirectoryTest.keepsDamagedFilesOnAFullDisk` replaces one
 that demanded the deletion on any full disk, also that of a last copy.
-
-**Cost.** On an almost full disk, the damaged files are not available for an analysis.
-
-**Limit.** While one of its shards has no leader, the directory stays, and the snapshots of the others can [fill the disk](voter-snapshot-fills-disk.md).

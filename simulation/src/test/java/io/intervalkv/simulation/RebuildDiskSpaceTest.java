@@ -105,18 +105,6 @@ class RebuildDiskSpaceTest {
     assertThat(countRows(voter)).isLessThan(128);
   }
 
-  @Test
-  void storesNoChunkOnAnAlmostFullDiskUntilDamagedFilesAreDeleted() {
-    SimulatedNode voter = startSnapshotOfVoter();
-    voter.addDamagedFiles();
-    voter.getDisk().engines().getFirst().setDiskSpace(new DiskSpace(LOW_FREE_BYTES, DISK_BYTES));
-
-    cluster.waitUntil("the deletion", () -> !voter.hasDamagedFiles());
-    assertThat(countRows(voter)).isLessThan(128);
-
-    cluster.waitUntil("all rows", () -> countRows(voter) == 128);
-  }
-
   private SimulatedNode startSnapshotOfVoter() {
     // Until the others have truncated their logs, the voter would need no snapshot.
     cluster.getScheduler().advanceTime(Duration.ofSeconds(3));

@@ -62,7 +62,6 @@ final class LoopRuntime
   private final HealthReporter healthReporter;
   private final RefusalReporter refusalReporter;
   private final DamageMonitor damageMonitor;
-  private final DamagedFilesCleaner damagedFilesCleaner;
   private final DiskSpaceMonitor diskSpaceMonitor;
   private final Map<String, long[]> counters = new HashMap<>();
 
@@ -138,9 +137,6 @@ final class LoopRuntime
             storage,
             tuning.membership().rebuildDelay(),
             () -> damageMonitor.isStateDamaged() && hostedReplicas.hasBlockingDeletion());
-    this.damagedFilesCleaner =
-        new DamagedFilesCleaner(
-            node, replicas, snapshotScheduler.getCopySpaceBudget(), loop.getMonotonicNanos());
     router.setMapListener(node::offerMap);
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }
@@ -191,7 +187,6 @@ final class LoopRuntime
     healthReporter.tick(nowNanos);
     refusalReporter.tick(nowNanos);
     damageMonitor.tick(nowNanos);
-    damagedFilesCleaner.tick(nowNanos);
     storage.flushIfRequired(
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
   }

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -49,9 +48,6 @@ public final class Node {
 
   /** The maximum of all loops, because the loop that a client asks may have no data replica. */
   final AtomicLong minPreferredVersion = new AtomicLong();
-
-  /** The loops whose shards all have a lasting leader. See {@link DamagedFilesCleaner}. */
-  final AtomicInteger stableLoopCount = new AtomicInteger();
 
   final RoundClock roundClock = new RoundClock();
 
@@ -246,14 +242,6 @@ public final class Node {
   /** Called on loop 0. */
   boolean isReachable() {
     return Objects.requireNonNull(gossip).isReachable();
-  }
-
-  boolean hasDamagedFiles() {
-    return environment.hasDamagedFiles();
-  }
-
-  void startDamagedFilesDeletion() {
-    environment.startDamagedFilesDeletion();
   }
 
   long getRowCacheBytesPerLoop() {

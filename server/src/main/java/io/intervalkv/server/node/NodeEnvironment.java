@@ -40,15 +40,6 @@ public interface NodeEnvironment {
   StorageDirectory getNodeDirectory();
 
   /**
-   * Deletes, in the background, any files that were set aside after a loss of the node's records.
-   * Called on any loop.
-   */
-  void startDamagedFilesDeletion();
-
-  /** Returns whether there are such files, and no deletion has ended. It does not block. */
-  boolean hasDamagedFiles();
-
-  /**
    * Starts to pass incoming connections to {@code acceptors}, by the loop index of the handshake's
    * target. Called once, by {@link Node#start}.
    */

@@ -10,7 +10,6 @@ public final class CopySpaceBudget {
   private long retryNanos = Long.MIN_VALUE;
   private boolean hasRefusedCopy;
   private boolean hasReceivedChunk;
-  private boolean isDeletionExpected;
 
   /**
    * Follows each measurement of the disk. The values may be negative.
@@ -42,15 +41,6 @@ public final class CopySpaceBudget {
     return senderBytes <= 0;
   }
 
-  /** Sets whether damaged files are about to be deleted if the budget is exhausted. */
-  public void setDeletionExpected(boolean newValue) {
-    isDeletionExpected = newValue;
-  }
-
-  boolean isAwaitingDeletion() {
-    return isDeletionExpected && isExhausted();
-  }
-
   void recordWrite(int sizeBytes) {
     remainingBytes -= sizeBytes;
     hasReceivedChunk = true;
@@ -61,7 +51,7 @@ public final class CopySpaceBudget {
     return hasReceivedChunk && isExhausted();
   }
 
-  public boolean isExhausted() {
+  boolean isExhausted() {
     return remainingBytes <= 0;
   }
 }

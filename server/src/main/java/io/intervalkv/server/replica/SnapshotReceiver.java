@@ -122,7 +122,7 @@ final class SnapshotReceiver {
       return;
     }
     current.lastFrameNanos = loop.getMonotonicNanos();
-    if (state.isAwaitingSpace() || spaceBudget.isAwaitingDeletion()) {
+    if (state.isAwaitingSpace()) {
       // The sender repeats the chunk.
       return;
     }

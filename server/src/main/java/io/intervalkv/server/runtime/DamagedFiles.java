@@ -33,10 +33,6 @@ final class DamagedFiles {
     this.stagingPath = directory.getPath().resolve(STAGING_NAME);
   }
 
-  boolean hasFiles() {
-    return Files.exists(finalPath);
-  }
-
   boolean isMoveInterrupted() {
     return Files.exists(stagingPath);
   }
@@ -69,20 +65,6 @@ final class DamagedFiles {
     } catch (IOException exception) {
       throw new StorageIoException(
           "cannot move the damaged files to " + finalPath + ": " + exception, exception);
-    }
-  }
-
-  /** Returns whether it has deleted {@code damaged}. A failure does not stop the node. */
-  boolean deleteFiles() {
-    LOGGER.warn(
-        "Deleting {}, because the disk is almost full and all shards of this node have a leader",
-        finalPath);
-    try {
-      LocalDirectory.deleteTree(finalPath);
-      return true;
-    } catch (StorageIoException exception) {
-      LOGGER.warn("The damaged files stay: {}", exception.getMessage());
-      return false;
     }
   }
 

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets, threads, files and RocksDB databases of a node. */
@@ -49,8 +48,6 @@ final class LocalEnvironment implements NodeEnvironment {
   private final List<ThreadExecutor> executors = new ArrayList<>();
   private final ScheduledThreadPoolExecutor probeThread =
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("scheduling-probe").factory());
-  private final AtomicBoolean isDeletionStarted = new AtomicBoolean();
-  private volatile boolean hasDamagedFiles;
   private volatile @Nullable NettyServer server;
 
   LocalEnvironment(
@@ -64,7 +61,6 @@ final class LocalEnvironment implements NodeEnvironment {
     this.tls = tls;
     this.directory = directory;
     this.stopSignal = stopSignal;
-    hasDamagedFiles = new DamagedFiles(directory).hasFiles();
   }
 
   /** Starts the threads of the next loop. The caller closes {@code engine}. */
@@ -117,22 +113,6 @@ final class LocalEnvironment implements NodeEnvironment {
   @Override
   public StorageDirectory getNodeDirectory() {
     return directory.openNodeDirectory();
-  }
-
-  @Override
-  public void startDamagedFilesDeletion() {
-    if (!isDeletionStarted.getAndSet(true)) {
-      loops
-          .getFirst()
-          .stateExecutors()
-          .backgroundExecutor()
-          .submit(new DamagedFiles(directory)::deleteFiles, _ -> hasDamagedFiles = false);
-    }
-  }
-
-  @Override
-  public boolean hasDamagedFiles() {
-    return hasDamagedFiles;
   }
 
   @Override

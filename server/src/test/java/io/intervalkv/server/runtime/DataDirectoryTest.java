@@ -70,9 +70,9 @@ class DataDirectoryTest {
     }
   }
 
-  /** Only a running node can tell that the files are not the last copy of a shard. */
+  /** The files may be the last copy of a shard. */
   @Test
-  void returnsTheSpaceOfDamagedFilesOnlyOnRequest(@TempDir Path path) throws IOException {
+  void keepsDamagedFilesOnAFullDisk(@TempDir Path path) throws IOException {
     try (DataDirectory directory = DataDirectory.lockDirectory(path)) {
       directory.createLoopDirectories(1);
       Files.createFile(path.resolve("loop-0/state/000013.sst"));
@@ -81,9 +81,6 @@ class DataDirectoryTest {
 
       directory.findWriteError(Long.MAX_VALUE);
       assertThat(damagedTable).exists();
-
-      assertThat(new DamagedFiles(directory).deleteFiles()).isTrue();
-      assertThat(damagedTable).doesNotExist();
       assertThat(path.resolve("loop-0/state/000013.sst")).exists();
     }
   }
