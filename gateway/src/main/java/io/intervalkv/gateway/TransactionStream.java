@@ -22,12 +22,10 @@ import io.intervalkv.gateway.v1.Rollback;
 import io.intervalkv.gateway.v1.Rows;
 import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactResponse;
-import io.intervalkv.gateway.v1.Write;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -97,7 +95,6 @@ final class TransactionStream implements GatewayCall {
   private CompletableFuture<byte[]> bodyResult = new CompletableFuture<>();
   private CommitResult.Aborted abort = RESOLVED_ABORT;
   private String transactionId = "";
-  private final List<KeyAccess> writeAccesses = new ArrayList<>();
 
   TransactionStream(
       SessionLoop session,
@@ -172,9 +169,6 @@ final class TransactionStream implements GatewayCall {
   /** A commit that has begun continues, and its outcome stays queryable. */
   @Override
   public void handleStreamEnd() {
-    if (state == State.IDLE) {
-      shards.completeAttempt();
-    }
     closeStream(null);
     timer.cancelTimeout();
   }
@@ -225,7 +219,6 @@ final class TransactionStream implements GatewayCall {
         if (isRetryUnanswered) {
           closeStream(null);
         } else {
-          shards.completeAttempt();
           rollBackStream(null);
         }
       }
@@ -258,7 +251,6 @@ final class TransactionStream implements GatewayCall {
     IdempotencyKey idempotencyKey = options.idempotencyKey();
     if (idempotencyKey != null) {
       shards.addKey(idempotencyKey.getRowKey());
-      startOperation(List.of(new KeyAccess(KeyAccess.Kind.READ, idempotencyKey.getRowKey())));
     }
     timer.cancelTimeout(); // The client enforces the timeout from here on.
     state = State.BUSY;
@@ -311,8 +303,6 @@ final class TransactionStream implements GatewayCall {
     if (isRetry) {
       sendRetry(abort);
       abort = RESOLVED_ABORT;
-    } else {
-      shards.completeRead(/* mayAbort= */ false); // Of the idempotency key's row, if any.
     }
     transaction.setResultListener(
         result -> {
@@ -327,9 +317,6 @@ final class TransactionStream implements GatewayCall {
   private void sendRetry(CommitResult.Aborted cause) {
     retryCount++;
     isRetryUnanswered = true;
-    shards.abortAttempt(
-        writeAccesses.stream().filter(write -> write.key().equals(cause.key())).limit(1).toList());
-    writeAccesses.clear();
     memory.releaseBytes();
     sendResponse(TransactResponse.newBuilder().setRetry(Responses.encodeAbort(cause)));
   }
@@ -363,31 +350,21 @@ final class TransactionStream implements GatewayCall {
       sendRetry(FENCE_ABORT);
       return;
     }
-    request.getWritesList().forEach(this::applyWrite);
+    request
+        .getWritesList()
+        .forEach(write -> shards.addKey(Requests.applyWrite(write, getWriter("writes"))));
     switch (request.getOperationCase()) {
       case READ -> awaitRows(readKeys(request.getRead()));
       case SCAN -> awaitRows(scanRange(Requests.decodeScan(request.getScan())));
       case COMMIT -> commitAttempt(request.getCommit().getResult().toByteArray());
-      case ROLLBACK -> {
-        shards.completeAttempt();
-        rollBackStream(TransactResponse.newBuilder().setRolledBack(Rollback.getDefaultInstance()));
-      }
+      case ROLLBACK ->
+          rollBackStream(
+              TransactResponse.newBuilder().setRolledBack(Rollback.getDefaultInstance()));
       case OPERATION_NOT_SET -> {
         assignId();
         sendResponse(TransactResponse.newBuilder());
       }
     }
-  }
-
-  private void applyWrite(Write write) {
-    Key key = Requests.applyWrite(write, getWriter("writes"));
-    shards.addKey(key);
-    writeAccesses.add(
-        new KeyAccess(write.hasAdd() ? KeyAccess.Kind.ADD : KeyAccess.Kind.WRITE, key));
-  }
-
-  private void startOperation(List<KeyAccess> accesses) {
-    shards.startOperation(accesses, /* isRetry= */ retryCount > 0);
   }
 
   /** Reads each distinct key once, because the client copies the value for each occurrence. */
@@ -398,12 +375,6 @@ final class TransactionStream implements GatewayCall {
     List<Key> distinctUpdateKeys = updateKeys.stream().filter(seenKeys::add).toList();
     List<Key> distinctPlainKeys = plainKeys.stream().filter(seenKeys::add).toList();
     seenKeys.forEach(shards::addKey);
-    KeyAccess.Kind plainKind =
-        view instanceof Transaction ? KeyAccess.Kind.READ : KeyAccess.Kind.SNAPSHOT_READ;
-    List<KeyAccess> accesses = new ArrayList<>(seenKeys.size());
-    distinctUpdateKeys.forEach(key -> accesses.add(new KeyAccess(KeyAccess.Kind.UPDATE_READ, key)));
-    distinctPlainKeys.forEach(key -> accesses.add(new KeyAccess(plainKind, key)));
-    startOperation(accesses);
     return (updateKeys.isEmpty()
             ? Objects.requireNonNull(view).getAllVersionedAsync(distinctPlainKeys)
             : getWriter("update_keys")
@@ -416,15 +387,11 @@ final class TransactionStream implements GatewayCall {
 
   private CompletableFuture<Rows> scanRange(ScanQuery query) {
     shards.addPosition(query.range().partition().getHashPosition());
-    startOperation(KeyAccess.listScanAccesses(query));
     return Objects.requireNonNull(view).scanAsync(query).thenApply(Responses::encodePage);
   }
 
   private void awaitRows(CompletableFuture<Rows> rows) {
     state = State.BUSY;
-    if (rows.isDone()) {
-      shards.discardOperation(); // The attempt's own writes or earlier reads have answered it.
-    }
     // The read of a snapshot continues after the end of its stream.
     account.addReference();
     rows.thenAccept(this::sendRows)
@@ -441,7 +408,6 @@ final class TransactionStream implements GatewayCall {
   }
 
   private void sendRows(Rows rows) {
-    shards.completeRead(/* mayAbort= */ view instanceof Transaction);
     if (isEnding()) {
       return;
     }
@@ -457,7 +423,6 @@ final class TransactionStream implements GatewayCall {
       throw new IllegalArgumentException("commit.result requires options.idempotency_key");
     }
     if (view instanceof Transaction) {
-      startOperation(writeAccesses);
       assignId();
       state = State.COMMITTING;
       bodyResult.complete(result);
@@ -471,14 +436,11 @@ final class TransactionStream implements GatewayCall {
     if (result != null) {
       if (result.isReplayed()) {
         transactionId = "";
-      } else {
-        shards.completeAttempt();
       }
       closeStream(TransactResponse.newBuilder().setCommitted(Responses.encodeCommit(result)));
     } else {
       reportFailure(Responses.unwrapFailure(Objects.requireNonNull(failure)));
     }
-    shards.discardOperation();
   }
 
   private void reportFailure(Throwable failure) {

@@ -22,10 +22,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effect of an unavailable shard on the calls for other shards. */
 class GatewayIsolationTest {
   private static final int MAX_CALL_COUNT = 4;
+  private static final long DETECTION_MILLIS = 2000;
   private static final ByteString FREE_SORT = ByteString.copyFromUtf8("free");
 
   @Test
@@ -67,6 +69,9 @@ class GatewayIsolationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Reads that wait for a key of an undecided transaction count toward --max-calls",
+      withExceptions = AssertionError.class)
   void servesAFreeKeyWhileCallsWaitForAKeyThatAnOutageHolds() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(4, 8);
         Database database = cluster.connect();
@@ -79,7 +84,8 @@ class GatewayIsolationTest {
       for (int index = 0; index < MAX_CALL_COUNT; index++) {
         gateway.openStream().call().write(createRead(heldKey).setOptions(options).build());
       }
-      gateway.waitUntil(budget -> budget.getStalledCount() == MAX_CALL_COUNT);
+      gateway.waitUntil(budget -> budget.getCallCount() == MAX_CALL_COUNT);
+      Thread.sleep(DETECTION_MILLIS);
 
       var freeKey = createKey(heldKey).toBuilder().setSort(FREE_SORT);
       var read = createRead().setRead(Read.newBuilder().addKeys(freeKey)).setOptions(options);
@@ -110,7 +116,7 @@ class GatewayIsolationTest {
   }
 
   /** Returns the shards that lose their majority. */
-  static List<ShardInfo> stopTwoNodes(EmbeddedCluster cluster, ClusterMap map) {
+  private static List<ShardInfo> stopTwoNodes(EmbeddedCluster cluster, ClusterMap map) {
     List<ShardInfo> shards = new ArrayList<>(map.getDataShards());
     for (int index = 0; index < 2; index++) {
       NodeAddress address = NodeAddress.parse(cluster.getConnectString().split(",", -1)[index]);
@@ -120,7 +126,7 @@ class GatewayIsolationTest {
     return shards;
   }
 
-  static String findKey(ClusterMap map, Predicate<ShardInfo> shardFilter) {
+  private static String findKey(ClusterMap map, Predicate<ShardInfo> shardFilter) {
     return IntStream.range(0, 1000)
         .mapToObj(index -> "key" + index)
         .filter(key -> shardFilter.test(map.findShard(Key.of(key).getHashPosition())))

@@ -10,9 +10,7 @@ import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
-import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.transport.routing.ShardRequester;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -79,23 +77,6 @@ final class SessionAdministration implements Administration, ToolAccess {
   @Override
   public boolean isShardUnavailable(int shardId) {
     return session.getRouter().isShardUnavailable(shardId);
-  }
-
-  @Override
-  public void probeShard(int shardId) {
-    if (session.isClosed() || session.getRouter().hasRecentReply(shardId)) {
-      return;
-    }
-    // The router records the result.
-    ShardRequester.ReplyHandler handler =
-        new ShardRequester.ReplyHandler() {
-          @Override
-          public void handleReply(Reply reply) {}
-
-          @Override
-          public void handleTimeout(String lastError) {}
-        };
-    session.getRouter().probeShard(shardId, session.computeDeadlineNanos(), handler);
   }
 
   @Override

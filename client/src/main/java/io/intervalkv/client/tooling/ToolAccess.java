@@ -24,12 +24,6 @@ public interface ToolAccess {
    */
   boolean isShardUnavailable(int shardId);
 
-  /**
-   * Sends a request to the data shard unless it has answered recently, so that {@link
-   * #isShardUnavailable} can become true. Must be called on the session's loop.
-   */
-  void probeShard(int shardId);
-
   /** Like {@link Database#pinSnapshot}, with a random, unused id that the caller has recorded. */
   PinnedSnapshot pinSnapshot(long pinId, Duration duration);
 }
