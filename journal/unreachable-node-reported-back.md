@@ -11,4 +11,6 @@ Requiring a responsive peer was rejected: the lower id opens the connections, so
 
 **Test.** `MembershipTest.rebuildsTheReplicasOfANodeWithOnlyOutboundConnections`; both cases fail without the fix.
 
+A reader of the fix saw that a node can connect to another name of itself. Such an exchange does not count; no test covers that.
+
 **Cost.** After a partition that outlasted the rebuild delay, a node may stay down until the next exchange, on average for 5 s.

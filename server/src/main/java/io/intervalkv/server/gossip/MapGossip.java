@@ -105,8 +105,11 @@ public final class MapGossip {
   }
 
   /** Serves a {@link Handshake.Purpose#GOSSIP} connection. */
-  public ConnectionListener acceptConnection(Connection connection) {
-    lastAcceptNanos = loop.getMonotonicNanos();
+  public ConnectionListener acceptConnection(int senderNodeId, Connection connection) {
+    // A contact can be another name of this node.
+    if (senderNodeId != nodeId) {
+      lastAcceptNanos = loop.getMonotonicNanos();
+    }
     Exchange exchange = new Exchange(false, () -> {});
     exchange.connection = connection;
     return exchange;

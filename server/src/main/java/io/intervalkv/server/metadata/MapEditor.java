@@ -94,14 +94,16 @@ final class MapEditor {
       return;
     }
     if (request instanceof Request.RefuseReplicas refusal) {
-      recordRefusal(refusal.nodeId(), Request.RefuseReplicas.VALIDITY_SECONDS);
+      // The refusal of a node that is down would extend its time to report back.
+      if (isNodeUp(refusal.nodeId())) {
+        recordRefusal(refusal.nodeId(), Request.RefuseReplicas.VALIDITY_SECONDS);
+      }
       responder.sendReply(new Reply.MapReply(committedMap));
       return;
     }
     if (request instanceof Request.ReportNodeHealth report
         && report.isDown()
-        && committedMap.hasNode(report.nodeId())
-        && !committedMap.getNode(report.nodeId()).isDown()) {
+        && isNodeUp(report.nodeId())) {
       recordRefusal(report.nodeId(), REPORT_BACK_SECONDS);
     }
     // Only a change of state can be undone: by an earlier one, or by the join of a removed node.
@@ -125,6 +127,10 @@ final class MapEditor {
 
   void stop() {
     isStopped = true;
+  }
+
+  private boolean isNodeUp(int nodeId) {
+    return committedMap.hasNode(nodeId) && !committedMap.getNode(nodeId).isDown();
   }
 
   private void recordRefusal(int nodeId, long validitySeconds) {

@@ -193,8 +193,8 @@ public final class Node {
   }
 
   /** Called on loop 0, once the node has joined its cluster. */
-  ConnectionListener acceptGossipConnection(Connection connection) {
-    return Objects.requireNonNull(gossip).acceptConnection(connection);
+  ConnectionListener acceptGossipConnection(int senderNodeId, Connection connection) {
+    return Objects.requireNonNull(gossip).acceptConnection(senderNodeId, connection);
   }
 
   /** Called on loop 0. */

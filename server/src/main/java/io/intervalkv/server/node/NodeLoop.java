@@ -178,7 +178,8 @@ final class NodeLoop implements Acceptor {
         if (Endpoints.getLoopIndex(endpoint) != 0 || handshake.clusterId() == 0) {
           throw new ConnectionRefusedException("only loop 0 exchanges maps, within its cluster");
         }
-        yield node.acceptGossipConnection(connection);
+        yield node.acceptGossipConnection(
+            Endpoints.getNodeId(handshake.sourceEndpoint()), connection);
       }
       case REPLICATION, CONTROL -> {
         if (runtime == null) {

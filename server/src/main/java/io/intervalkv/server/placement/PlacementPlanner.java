@@ -25,17 +25,17 @@ public final class PlacementPlanner {
    * Cancels and starts moves, drops nodes whose removal is complete, and balances the leaders.
    *
    * @param refusingNodeIds the nodes that cannot be the target of a move at present. One that is
-   *     down may still report back, and so keeps its replicas too.
+   *     down may still report back, and so keeps its replicas and its running moves.
    */
   public static void planChanges(
       MapDraft draft, int maxMovesPerNode, Set<Integer> refusingNodeIds) {
     Predicate<NodeInfo> isValidTarget =
         node -> node.isAvailable() && !refusingNodeIds.contains(node.nodeId());
-    cancelMoves(draft, isValidTarget);
+    Predicate<NodeInfo> mayReportBack =
+        node -> node.isDown() && refusingNodeIds.contains(node.nodeId());
+    cancelMoves(draft, isValidTarget.or(mayReportBack));
     removeEmptyNodes(draft);
-    new MovePlanner(draft, maxMovesPerNode)
-        .startMoves(
-            node -> !node.isDown() || !refusingNodeIds.contains(node.nodeId()), isValidTarget);
+    new MovePlanner(draft, maxMovesPerNode).startMoves(mayReportBack.negate(), isValidTarget);
     List<ShardInfo> shards = draft.listShards();
     assignLeaders(draft, shards.subList(0, 1));
     assignLeaders(draft, shards.subList(1, shards.size()));

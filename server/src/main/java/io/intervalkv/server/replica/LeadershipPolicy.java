@@ -55,9 +55,6 @@ final class LeadershipPolicy {
   private int urgentTransferCount;
   private long moveTargetDeadlineNanos = Long.MAX_VALUE;
 
-  /** Each replica transfers once per move, since the target may be dead. */
-  private long transferredMoveGeneration = -1;
-
   LeadershipPolicy(
       ReplicaEnvironment environment,
       RaftReplica raft,
@@ -115,7 +112,6 @@ final class LeadershipPolicy {
       peers.getPeer(selectedId).getProbation().recordAttempt(nowNanos);
       environment.countEvent(CounterNames.LEADERSHIP_TRANSFERS);
       if (nowNanos >= moveTargetDeadlineNanos) {
-        transferredMoveGeneration = shard.generation();
         logTransfer(shard, selectedId, "because this node does not reach the target of its move");
       } else {
         logTransfer(shard, selectedId, "as planned");
@@ -129,7 +125,6 @@ final class LeadershipPolicy {
     return move != null
         && !move.isCancelled()
         && !environment.getClusterMap().getHost(move.source()).isAvailable()
-        && shard.generation() != transferredMoveGeneration
         && raft.getRole() == RaftRole.LEADER
         && move.target() != raft.getMemberId()
         && !peers.getPeer(move.target()).isResponsive();
