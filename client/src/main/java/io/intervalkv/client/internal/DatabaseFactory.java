@@ -104,7 +104,9 @@ public final class DatabaseFactory {
         options.connectTimeout().toNanos(),
         router -> {
           routerListener.accept(router);
-          database.complete(new SessionDatabase(new Session(loop, access, router, options)));
+          long maxHeapBytes = Runtime.getRuntime().maxMemory();
+          database.complete(
+              new SessionDatabase(new Session(loop, access, router, options, maxHeapBytes)));
         },
         (reason, details) -> {
           switch (reason) {

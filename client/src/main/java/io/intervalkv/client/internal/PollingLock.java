@@ -46,7 +46,6 @@ final class PollingLock {
         if (holderCount == 0 && HOLDER_COUNT.compareAndSet(this, 0, 1)) {
           return;
         }
-        Thread.onSpinWait();
       }
       LockSupport.parkNanos(pauseNanos);
     }

@@ -59,14 +59,18 @@ final class Session {
   /** Not null after an error has left the state of the session in doubt. Confined to the loop. */
   private @Nullable InternalError internalError;
 
-  Session(EventLoop loop, LoopAccess access, ShardRouter router, DatabaseOptions options) {
+  Session(
+      EventLoop loop,
+      LoopAccess access,
+      ShardRouter router,
+      DatabaseOptions options,
+      long maxHeapBytes) {
     this.loop = loop;
     this.access = access;
     this.router = router;
     this.options = options;
     this.slowLog = new SlowLog(loop, options.slowThreshold());
-    this.startQueue =
-        new StartQueue(loop, Runtime.getRuntime().maxMemory() / 2, openCalls::getCallCount);
+    this.startQueue = new StartQueue(loop, maxHeapBytes / 2, openCalls::getCallCount);
     this.load = new SessionLoad(loop, startQueue);
     this.publishedMap = router.getClusterMap();
     router.setMapListener(map -> publishedMap = map);
