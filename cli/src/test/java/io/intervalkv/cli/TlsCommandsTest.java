@@ -216,6 +216,10 @@ class TlsCommandsTest {
     assertThat(sendFrame("client", createClientHandshake(), malformedFrame)).contains("malformed");
     assertThat(sendFrame(null, createClientHandshake(), malformedFrame)).contains("requires TLS");
 
+    // The node writes its log asynchronously, and this is the last line.
+    Conditions.waitUntil(
+        Duration.ofSeconds(30),
+        () -> Files.readString(root.resolve("node.log")).contains("requires TLS"));
     assertThat(root.resolve("node.log"))
         .content()
         .contains("DEBUG", "malformed frame", "requires TLS")
