@@ -22,3 +22,17 @@ A comparison with `1b3f2ee6` was unusable, because the virtual CPUs waited 100 t
 | `e14420c3` | 193, 199, 186 | 84, 88, 82 | 17.9, 18.3, 19.5 | 53, 68, 58 | 72, 85, 26 |
 
 All six runs held the limits. Every refused request, of about 480,000 in a run, accessed one of the four overloaded keys.
+
+## The failure scenarios
+
+Three alternating runs of `bench reservation` each, none with a violation or a failed request. The first two have `--server-cpus 0-15 --client-cpus 16-31 --warmup-seconds 12`,
+and the third `--server-cpus 0-23 --client-cpus 24-31 --warmup-seconds 15`.
+
+| Arguments | Figure | `54dd0cf3` | `9bc7041d` |
+|---|---|---|---|
+| `--rate 10000 --keys 2000000 --no-hints --seconds 10` | Aborts, % | 0.01, 0.00, 0.01 | 0.05, 0.00, 0.05 |
+| | End-to-end p99, ms | 37, 15, 16 | **160**, 15, 70 |
+| `--rate 5000 --keys 1000000 --fault client-death --seconds 15` | Longest undecided vote, ms | 621, 616, 612 | 621, 617, 615 |
+| `--nodes 6 --shards 300 --loops 3 --rate 2000 --keys 800000 --keys-per-transaction 10 --fault pause-follower --seconds 15` | Commit p99, ms | 6.6, 8.0, 7.9 | 8.7, 7.3, 7.4 |
+
+The run with 160 ms missed the end-to-end limit, and had 5 leader changes. Its cause was not traced.
