@@ -5,7 +5,8 @@
 **Cause.** The leader of another shard reported the target as down once per rebuild delay. The target reported back 0.5 s later, but its moves had been cancelled.
 
 **Fix.** The [3 s](broken-link-moves-replicas.md) in which a node may report back also protect the moves to it. A node that is down cannot extend them by refusing replicas.
+That alone passed the planner's test, but not the tester's case: for the rest of the 3 s, the node counted as one that refuses replicas. Its report now ends them, and that drain took 50 s.
 
-**Test.** `RefusingNodeTest.cancelsMovesToADownNodeOnlyAfterItsTimeToReportBack` fails without the fix.
+**Tests.** `RefusingNodeTest.cancelsMovesToADownNodeOnlyAfterItsTimeToReportBack` and `BrokenLinkDrainTest.keepsTheMovesOfATargetThatReportsBack` fail without the fix.
 
 **Cost.** A move to a dead target is cancelled 3 s later.

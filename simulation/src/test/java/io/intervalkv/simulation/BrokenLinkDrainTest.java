@@ -11,6 +11,7 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Partition;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,23 +22,42 @@ class BrokenLinkDrainTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void finishesAfterEachReplicaHasPassedTheLeadershipOn(int nodeIndex) {
+  void finishesAfterEachReplicaHasPassedTheLeadershipOn(int partitionIndex) {
+    List<Partition> partitions = startBlockedDrain();
+
+    cluster.getNetwork().removePartition(partitions.get(partitionIndex));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
+
+    assertThat(cluster.getNodes().get(2).getReplicas()).isEmpty();
+  }
+
+  @Test
+  void keepsTheMovesOfATargetThatReportsBack() {
+    startBlockedDrain();
+
+    sendRequest(new Request.ReportNodeHealth(4, /* isDown= */ true));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+
+    assertThat(cluster.getServerEventCount("node_up_reports")).isPositive();
+    assertThat(cluster.getServerEventCount("move_learner_removals")).isZero();
+  }
+
+  /** Drains node 3 into node 4, which nodes 1 and 2 do not reach. */
+  private List<Partition> startBlockedDrain() {
     SimulatedNode target = cluster.addNode("zone4", 1);
     cluster.waitUntil("the join", target::isRecovered);
-    blockLink(cluster.getNodes().get(nodeIndex), target);
-    Partition temporaryPartition = blockLink(cluster.getNodes().get(1 - nodeIndex), target);
+    List<Partition> partitions =
+        cluster.getNodes().subList(0, 2).stream().map(node -> blockLink(node, target)).toList();
+    sendRequest(new Request.SetNodeState(3, NodeState.DRAINING));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
+    assertThat(cluster.getNodes().get(2).getReplicas()).isNotEmpty();
+    return partitions;
+  }
+
+  private void sendRequest(Request.MembershipRequest request) {
     ClusterMap map = cluster.findLatestMap().orElseThrow();
-    var request = new Request.SetNodeState(3, NodeState.DRAINING);
     cluster.waitForResult(
         cluster.startClient().sendMembershipRequest(map, request, Duration.ofSeconds(5)));
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
-    SimulatedNode source = cluster.getNodes().get(2);
-    assertThat(source.getReplicas()).isNotEmpty();
-
-    cluster.getNetwork().removePartition(temporaryPartition);
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
-
-    assertThat(source.getReplicas()).isEmpty();
   }
 
   private Partition blockLink(SimulatedNode first, SimulatedNode second) {

@@ -101,10 +101,12 @@ final class MapEditor {
       responder.sendReply(new Reply.MapReply(committedMap));
       return;
     }
-    if (request instanceof Request.ReportNodeHealth report
-        && report.isDown()
-        && isNodeUp(report.nodeId())) {
-      recordRefusal(report.nodeId(), REPORT_BACK_SECONDS);
+    if (request instanceof Request.ReportNodeHealth report) {
+      if (report.isDown()) {
+        recordRefusal(report.nodeId(), REPORT_BACK_SECONDS);
+      } else {
+        refusalEndNanosByNodeId.remove(report.nodeId());
+      }
     }
     // Only a change of state can be undone: by an earlier one, or by the join of a removed node.
     if (request instanceof Request.SetNodeState) {
