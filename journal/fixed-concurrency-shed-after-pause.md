@@ -1,4 +1,4 @@
-# A fixed concurrency was shed after a node's pause
+# A fixed concurrency is shed after a node's pause
 
 **Found by** an independent tester, on real processes.
 
@@ -6,8 +6,6 @@
 
 **Cause.** About 18,000 of them waited for a retry, and so had left the backlog. Their gradual return counted as its growth.
 
-**Fix.** The backlog grows only as far as its sum with the waiting retries does. Retries alone are no growth, so an outage of one shard sheds nothing.
+**Open.** A fix let the backlog grow only as far as its sum with the waiting retries did. It caused [a worse bug](overload-never-shed-after-outage.md), and was reverted.
 
-**Test.** `SessionLoadTest.countsNoReturnOfARetryAsGrowth`.
-
-**Cost.** An overload just after an outage is shed only once it has replaced the retries that have ended.
+**Test.** `AdmissionTest.refusesNothingOfFixedConcurrencyAfterAnOutage` is expected to fail.

@@ -426,6 +426,60 @@ class AdmissionTest extends ScriptedSessionFixture {
     assertThat(10_000 - completedCount - errors.size()).isLessThanOrEqualTo(2048 + 400);
   }
 
+  @Test
+  void refusesNothingOfFixedConcurrencyWithoutAnOutage() {
+    assertNoRefusalOfFixedConcurrency(/* outageMillis= */ 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The gradual return of the waiting retries counts as growth of the backlog",
+      withExceptions = AssertionError.class)
+  void refusesNothingOfFixedConcurrencyAfterAnOutage() {
+    assertNoRefusalOfFixedConcurrency(/* outageMillis= */ 2500);
+  }
+
+  private void assertNoRefusalOfFixedConcurrency(long outageMillis) {
+    cluster.script =
+        call ->
+            call.sendReply(
+                new Reply.StateReply(
+                    new ParticipantState.Aborted(AbortReason.SHARD_UNAVAILABLE, null)));
+    for (int index = 0; index < 1000; index++) {
+      runTransactionsRepeatedly(loop.getNanosAfterMillis(outageMillis));
+    }
+    loop.advanceMillis(outageMillis);
+    limitReadRate();
+    loop.advanceMillis(3000);
+
+    assertThat(completedCount).isGreaterThan(500);
+    assertThat(errors.stream().findFirst()).isEmpty();
+  }
+
+  /** Attempts write during the outage, and read after it. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback records each result.
+  private void runTransactionsRepeatedly(long outageEndNanos) {
+    database
+        .runTransactionAsync(
+            TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(30)),
+            transaction -> {
+              if (loop.getMonotonicNanos() >= outageEndNanos) {
+                return transaction.getAsync(KEY_2).thenApply(value -> true);
+              }
+              transaction.put(KEY_2, VALUE);
+              return CompletableFuture.completedFuture(true);
+            })
+        .whenComplete(
+            (value, error) -> {
+              if (error == null) {
+                completedCount++;
+                runTransactionsRepeatedly(outageEndNanos);
+              } else {
+                errors.add(error);
+              }
+            });
+  }
+
   private void offerReads(int readsPerSecond, int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis += 10) {
       for (int index = 0; index < readsPerSecond / 100; index++) {

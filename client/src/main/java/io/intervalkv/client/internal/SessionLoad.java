@@ -118,14 +118,6 @@ final class SessionLoad {
   private boolean isShedding;
   private long bulkBytes;
 
-  /** The transactions between two attempts. Their return to the backlog is no growth. */
-  private int retryCount;
-
-  /** Like {@link #maxBacklogCount}, but with {@link #retryCount}. */
-  private int maxTotalCount;
-
-  private int previousMaxTotalCount;
-
   SessionLoad(EventLoop loop, StartQueue startQueue) {
     this.loop = loop;
     this.startQueue = startQueue;
@@ -193,7 +185,6 @@ final class SessionLoad {
       sustainedCallCount += isCallSustained(entry.startNanos) ? 1 : 0;
     }
     maxBacklogCount = Math.max(maxBacklogCount, getBacklogCount());
-    maxTotalCount = Math.max(maxTotalCount, getBacklogCount() + retryCount);
   }
 
   int getWaitingCount() {
@@ -202,11 +193,6 @@ final class SessionLoad {
 
   private int getBacklogCount() {
     return startQueue.getCallCount() + getWaitingCount() + runningAttempts.getSize();
-  }
-
-  /** {@code count} is negative when a wait for a retry ends. */
-  void addRetries(int count) {
-    retryCount += count;
   }
 
   void recordAdmission(int priority) {
@@ -225,11 +211,9 @@ final class SessionLoad {
       hasThrottledLoop = isLoopThrottled();
       growthPeriodCount = 0;
       growthStepBits = 0;
-      resetMaxCounts();
+      maxBacklogCount = backlogCount;
     } else {
-      int addedCount =
-          Math.min(
-              maxBacklogCount - previousMaxBacklogCount, maxTotalCount - previousMaxTotalCount);
+      int addedCount = maxBacklogCount - previousMaxBacklogCount;
       recordGrowth(addedCount);
       int minPeriodCount =
           backlogCount > LARGE_BACKLOG_COUNT
@@ -245,20 +229,14 @@ final class SessionLoad {
         startShedding();
       }
       if (isQueueShedding) {
-        resetMaxCounts(); // The queue's peak would hide later growth.
+        maxBacklogCount = backlogCount; // The queue's peak would hide later growth.
       }
     }
     previousMaxBacklogCount = maxBacklogCount;
-    previousMaxTotalCount = maxTotalCount;
     sustainedCallCount = 0;
     periodStartNanos = nowNanos;
     periodEndNanos =
         nowNanos + (backlogCount > LARGE_BACKLOG_COUNT ? PERIOD_NANOS / 2 : PERIOD_NANOS);
-  }
-
-  private void resetMaxCounts() {
-    maxBacklogCount = getBacklogCount();
-    maxTotalCount = maxBacklogCount + retryCount;
   }
 
   private boolean isLoopThrottled() {

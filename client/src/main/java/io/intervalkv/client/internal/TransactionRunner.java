@@ -268,21 +268,14 @@ final class TransactionRunner<T extends @Nullable Object> {
       failWithAbort(aborted);
       return;
     }
-    session.getLoad().addRetries(1);
     session.schedule(
         delayNanos,
         () ->
             budget.acquireToken(
                 context,
                 aborted,
-                () -> {
-                  session.getLoad().addRetries(-1);
-                  session.submitOperation(result, retry);
-                },
-                () -> {
-                  session.getLoad().addRetries(-1);
-                  failWithAbort(aborted);
-                }));
+                () -> session.submitOperation(result, retry),
+                () -> failWithAbort(aborted)));
   }
 
   private void failWithAbort(CommitResult.Aborted aborted) {

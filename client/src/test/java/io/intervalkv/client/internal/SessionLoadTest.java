@@ -216,23 +216,6 @@ class SessionLoadTest {
     assertThat(load.isShedding()).isEqualTo(isSheddingExpected);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, false", "2, true"})
-  void countsNoReturnOfARetryAsGrowth(int callsPerRetry, boolean isSheddingExpected) {
-    SessionLoad load = createLoad(new ManualEventLoop());
-    load.addRetries(2000);
-    for (int index = 1; index <= 2000; index++) {
-      long nowNanos = TimeUnit.MILLISECONDS.toNanos(index);
-      load.addRetries(-1);
-      for (int count = 0; count < callsPerRetry; count++) {
-        load.markWaiting(new CommittingAttempt(nowNanos));
-      }
-      load.recordDeferral(nowNanos);
-    }
-
-    assertThat(load.isShedding()).isEqualTo(isSheddingExpected);
-  }
-
   private static SessionLoad createLoad(ManualEventLoop loop) {
     return new SessionLoad(loop, new StartQueue(loop, Long.MAX_VALUE, () -> 0));
   }
