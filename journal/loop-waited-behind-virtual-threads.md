@@ -15,3 +15,4 @@ start queue, and the callers for the older monitor of the watchdog.
 against 42,000 and 46,000 without both.
 
 **Limit.** In the first seconds of that load, on 3 saturated cores, calls with a timeout of 1 s still returned after up to 5.5 s.
+See [the open bug](virtual-threads-return-late.md).

@@ -14,3 +14,4 @@ failed with "too many requests are pending". At 10,000 calls per second, half of
 **Cost.** Above 131,072 pending requests, such a read fails before its timeout. A timeout in that backlog can be 100 ms late.
 
 **Limit.** When the outage ends, all waiting reads resume. In one of two runs at 10,000 calls per second, that overload refused 60% of the updates for 2 s.
+See [the open bug](outage-end-overloads-session.md).

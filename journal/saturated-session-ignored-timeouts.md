@@ -28,3 +28,4 @@ would then start the shedding, and sustain it.
 **Cost.** A future can have failed when it is returned, so a callback that repeats the call without a backoff recurses. Calls wait behind an earlier burst of their session.
 
 **Limit.** With a timeout of 100 ms, calls expire before the queue has grown, and the first load had 88,027 commits and 61 unknown outcomes.
+See [the open bug](short-timeouts-lower-goodput.md).

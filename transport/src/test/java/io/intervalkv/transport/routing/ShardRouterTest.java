@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times in these tests are simulated. */
 class ShardRouterTest {
@@ -363,6 +364,30 @@ class ShardRouterTest {
     sendRequests(1);
 
     assertThat(router.getPendingRequestCount()).isEqualTo(pendingCount + 2);
+  }
+
+  @Test
+  void keepsReadsOfAnUnavailableShardBelowHalfOfItsCapacity() {
+    assertReadsWaitDuringOutage(/* readCount= */ 130_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Half of the capacity is reserved, even if no other request needs it",
+      withExceptions = AssertionError.class)
+  void keepsReadsOfAnUnavailableShardWhileItHasUnusedCapacity() {
+    assertReadsWaitDuringOutage(/* readCount= */ 140_000);
+  }
+
+  private void assertReadsWaitDuringOutage(int readCount) {
+    sendRequests(1);
+    loop.advanceMillis(1500);
+    Request read = new Request.Read(0, Request.Read.LATEST, List.of(Key.of("key")));
+    for (int index = 0; index < readCount; index++) {
+      router.sendRequest(1, read, loop.getNanosAfterMillis(10_000), handler);
+    }
+
+    assertThat(router.getPendingRequestCount()).isGreaterThanOrEqualTo(readCount);
   }
 
   @Test
