@@ -25,7 +25,7 @@ public final class PlacementPlanner {
    * Cancels and starts moves, drops nodes whose removal is complete, and balances the leaders.
    *
    * @param refusingNodeIds the nodes that cannot be the target of a move at present. One that is
-   *     down may still report back, and so keeps its replicas and its running moves.
+   *     down may still report back, and so keeps its replicas and its incoming drains and rebuilds.
    */
   public static void planChanges(
       MapDraft draft, int maxMovesPerNode, Set<Integer> refusingNodeIds) {
@@ -33,7 +33,7 @@ public final class PlacementPlanner {
         node -> node.isAvailable() && !refusingNodeIds.contains(node.nodeId());
     Predicate<NodeInfo> mayReportBack =
         node -> node.isDown() && refusingNodeIds.contains(node.nodeId());
-    cancelMoves(draft, isValidTarget.or(mayReportBack));
+    cancelMoves(draft, isValidTarget, mayReportBack);
     removeEmptyNodes(draft);
     new MovePlanner(draft, maxMovesPerNode).startMoves(mayReportBack.negate(), isValidTarget);
     List<ShardInfo> shards = draft.listShards();
@@ -41,12 +41,16 @@ public final class PlacementPlanner {
     assignLeaders(draft, shards.subList(1, shards.size()));
   }
 
-  private static void cancelMoves(MapDraft draft, Predicate<NodeInfo> isValidTarget) {
+  /** Only a cancellation ends a move that balances, if its leader does not reach the target. */
+  private static void cancelMoves(
+      MapDraft draft, Predicate<NodeInfo> isValidTarget, Predicate<NodeInfo> mayReportBack) {
     for (ShardInfo shard : draft.listShards()) {
       ReplicaMove move = shard.move();
       if (move != null
           && !move.isCancelled()
-          && !isValidTarget.test(draft.getHost(move.target()))) {
+          && !isValidTarget.test(draft.getHost(move.target()))
+          && (draft.getHost(move.source()).isAvailable()
+              || !mayReportBack.test(draft.getHost(move.target())))) {
         draft.putShard(shard.withMove(new ReplicaMove(move.source(), move.target(), true)));
       }
     }

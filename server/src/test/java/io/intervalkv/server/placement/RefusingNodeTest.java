@@ -2,6 +2,7 @@ package io.intervalkv.server.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
@@ -11,6 +12,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusingNodeTest {
   /** Equal zones are balanced by groups, which a refusing node leaves incomplete. */
@@ -36,17 +39,26 @@ class RefusingNodeTest {
     }
   }
 
-  @Test
-  void cancelsMovesToADownNodeOnlyAfterItsTimeToReportBack() {
+  /** A move that only balances must not keep its shard from a later rebuild. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancelsADrainIntoADownNodeOnlyAfterItsTimeToReportBack(boolean isDraining) {
     PlannedCluster cluster =
         new PlannedCluster(new SplittableRandom(1), List.of("zone0", "zone1", "zone2"), 2, 24, 3);
     cluster.addNode("zone0", 2);
+    if (isDraining) {
+      cluster.applyRequest(new Request.SetNodeState(1, NodeState.DRAINING));
+    }
     MapDraft draft = new MapDraft(cluster.map);
     List<ReplicaMove> moves = planMoves(draft, Set.of());
 
     MembershipChanges.applyRequest(draft, new Request.ReportNodeHealth(4, true));
 
-    assertThat(planMoves(draft, Set.of(4))).isEqualTo(moves).noneMatch(ReplicaMove::isCancelled);
+    assertThat(planMoves(draft, Set.of(4)))
+        .isEqualTo(
+            moves.stream()
+                .map(move -> new ReplicaMove(move.source(), move.target(), !isDraining))
+                .toList());
     assertThat(planMoves(draft, Set.of())).isNotEmpty().allMatch(ReplicaMove::isCancelled);
   }
 
