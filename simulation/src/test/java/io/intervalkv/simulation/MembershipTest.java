@@ -428,6 +428,21 @@ class MembershipTest {
     verifyAndChangeValue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A node reports back if any other node reaches it",
+      withExceptions = AssertionError.class)
+  void rebuildsTheReplicasOfANodeThatNoOtherReplicaReaches() {
+    SimulatedNode unreachableNode = cluster.getNodes().getLast();
+    SimulatedNode target = addNode();
+    cluster.getNetwork().blockInboundConnections(unreachableNode.getMachine(), target.getMachine());
+    cluster.getNetwork().resetConnections(unreachableNode.getMachine());
+
+    scheduler.advanceTime(REBUILD_DELAY.multipliedBy(6));
+
+    assertThat(getMap().listHostedShards(3)).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void finishesADrainWhoseTargetTheLeaderCannotReach(int followerIndex) {

@@ -41,7 +41,7 @@ public final class SimulatedNetwork {
   private final Map<NodeAddress, List<Listener>> listeners = new HashMap<>();
   private final Map<Integer, NodeAddress> addressesByNodeId = new HashMap<>();
   private final List<Partition> partitions = new ArrayList<>();
-  private final List<Machine> firewalledMachines = new ArrayList<>();
+  private final Map<Machine, List<Machine>> allowedSourcesByTarget = new HashMap<>();
   private final List<FrameRule> rules = new ArrayList<>();
   private final List<Consumer<Frame>> observers = new ArrayList<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
@@ -134,9 +134,12 @@ public final class SimulatedNetwork {
         .forEach(SimulatedConnection::reset);
   }
 
-  /** Lets new connections to {@code machine} time out. It can still open its own. */
-  public void blockInboundConnections(Machine machine) {
-    firewalledMachines.add(machine);
+  /**
+   * Lets new connections to {@code machine} time out, except those of {@code allowedSources}. It
+   * can still open its own.
+   */
+  public void blockInboundConnections(Machine machine, Machine... allowedSources) {
+    allowedSourcesByTarget.put(machine, List.of(allowedSources));
   }
 
   /** Makes the address of {@code machine} resolve only to other machines from now on. */
@@ -176,8 +179,9 @@ public final class SimulatedNetwork {
     Listener listener = resolveAddress(address);
     Machine source = connection.getMachine();
     Machine target = listener == null ? source : listener.process.getMachine();
+    List<Machine> allowedSources = allowedSourcesByTarget.get(target);
     if (!target.isPowered()
-        || firewalledMachines.contains(target)
+        || (allowedSources != null && !allowedSources.contains(source))
         || findPartition(source, target) != null
         || findPartition(target, source) != null) {
       if (scheduler.getNowNanos() >= deadlineNanos) {
