@@ -1,8 +1,10 @@
 // A session over one or more gateways, with the retry loop and the handling of unknown outcomes.
+import { X509Certificate } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
+import { isDeepStrictEqual } from 'node:util';
 import grpc from '@grpc/grpc-js';
 import protoLoader from '@grpc/proto-loader';
 
@@ -23,6 +25,8 @@ const CHANNEL_OPTIONS = {
 };
 // The gateway sends these before it starts a call, and a repetition has the same certificate.
 const CERTIFICATE_REFUSALS = [grpc.status.UNAUTHENTICATED, grpc.status.PERMISSION_DENIED];
+const { IDLE, CONNECTING, TRANSIENT_FAILURE } = grpc.connectivityState;
+const UNCONNECTED_STATES = [IDLE, CONNECTING, TRANSIENT_FAILURE];
 const BACKOFF_MS = 50;
 // Lets the gateway time out first, because its error names the cause.
 const DEADLINE_MARGIN_MS = 1000;
@@ -80,29 +84,58 @@ class Transaction {
   }
 }
 
-function createCredentials(tlsDirectory) {
+/** Returns a function that returns the credentials of the latest valid content of `tlsDirectory`. */
+function createCredentialsLoader(tlsDirectory) {
   if (!tlsDirectory) {
-    return grpc.credentials.createInsecure();
+    const credentials = grpc.credentials.createInsecure();
+    return () => credentials;
   }
-  const files = ['ca.crt', 'tls.key', 'tls.crt'];
-  return grpc.credentials.createSsl(...files.map((name) => readFileSync(join(tlsDirectory, name))));
+  const readFiles = () =>
+    ['ca.crt', 'tls.key', 'tls.crt'].map((name) => readFileSync(join(tlsDirectory, name)));
+  let contents = readFiles();
+  let credentials = createTlsCredentials(...contents);
+  return () => {
+    try {
+      const newContents = readFiles();
+      if (!isDeepStrictEqual(newContents, contents)) {
+        credentials = createTlsCredentials(...newContents);
+        contents = newContents;
+      }
+    } catch {
+      // A file may be incomplete while it is copied. The previous credentials stay in use.
+    }
+    return credentials;
+  };
+}
+
+function createTlsCredentials(authorities, privateKey, certificateChain) {
+  // createSsl accepts empty and malformed `authorities`, for which this constructor throws.
+  new X509Certificate(authorities);
+  return grpc.credentials.createSsl(authorities, privateKey, certificateChain);
 }
 
 /** The channel to one gateway. Cancels its calls if the gateway stops answering. */
 class GatewayChannel {
-  #createClient;
+  #address;
+  #loadCredentials;
+  #credentials;
   #client;
   #calls = new Set();
   #isProbing = false;
   #timer = setInterval(() => this.#probeGateway(), PROBE_INTERVAL_MS).unref();
 
-  constructor(address, credentials) {
-    this.#createClient = () => new Gateway(address, credentials, CHANNEL_OPTIONS);
-    this.#client = this.#createClient();
+  constructor(address, loadCredentials) {
+    this.#address = address;
+    this.#loadCredentials = loadCredentials;
+    this.#replaceClient();
   }
 
   /** Returns the call that `starter` creates with the gRPC client. */
   startCall(starter) {
+    const state = this.#client.getChannel().getConnectivityState(false);
+    if (UNCONNECTED_STATES.includes(state) && this.#loadCredentials() !== this.#credentials) {
+      this.#replaceClient();
+    }
     const call = starter(this.#client);
     this.#calls.add(call);
     call.on('status', () => this.#calls.delete(call));
@@ -123,9 +156,15 @@ class GatewayChannel {
       this.#isProbing = false;
       if (error?.code !== grpc.status.DEADLINE_EXCEEDED || this.#calls.size === 0) return;
       this.#calls.forEach((call) => call.cancel());
-      this.#client.close();
-      this.#client = this.#createClient();
+      this.#replaceClient();
     });
+  }
+
+  /** Calls that the previous client has sent continue. */
+  #replaceClient() {
+    this.#client?.close();
+    this.#credentials = this.#loadCredentials();
+    this.#client = new Gateway(this.#address, this.#credentials, CHANNEL_OPTIONS);
   }
 }
 
@@ -142,8 +181,8 @@ export class Session {
    * `tlsDirectory` holds a client certificate from `intervalkv certificates issue`.
    */
   constructor(addresses, { timeoutMs = 10_000, onResolution = () => {}, tlsDirectory } = {}) {
-    const credentials = createCredentials(tlsDirectory);
-    this.#gateways = addresses.map((address) => new GatewayChannel(address, credentials));
+    const loadCredentials = createCredentialsLoader(tlsDirectory);
+    this.#gateways = addresses.map((address) => new GatewayChannel(address, loadCredentials));
     this.#timeoutMs = timeoutMs;
     this.#onResolution = onResolution;
   }

@@ -1,0 +1,57 @@
+// Tests a session against mock gateways that use certificates of `intervalkv certificates`.
+import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import { fileURLToPath } from 'node:url';
+import { promisify } from 'node:util';
+import grpc from '@grpc/grpc-js';
+import protoLoader from '@grpc/proto-loader';
+import { Session } from './session.js';
+
+const LAUNCHER = fileURLToPath(new URL('../../bin/intervalkv', import.meta.url));
+const { Gateway } = grpc.loadPackageDefinition(
+  protoLoader.loadSync(fileURLToPath(new URL('gateway.proto', import.meta.url))),
+).intervalkv.v1;
+
+/** Returns a TLS directory under a new authority. */
+function issueCertificate(parentDirectory, name) {
+  const authority = join(parentDirectory, `${name}-authority`);
+  const tlsDirectory = join(parentDirectory, name);
+  execFileSync(LAUNCHER, ['certificates', 'create-authority', `--directory=${authority}`]);
+  const flags = [`--authority=${authority}`, `--directory=${tlsDirectory}`, '--host=localhost'];
+  execFileSync(LAUNCHER, ['certificates', 'issue', '--role=client', ...flags]);
+  return tlsDirectory;
+}
+
+/** The mock requires a client certificate, and reports each transaction as committed. */
+async function startMockGateway(context, tlsDirectory, requestedPort) {
+  const readFile = (name) => readFileSync(join(tlsDirectory, name));
+  const keyPair = { private_key: readFile('tls.key'), cert_chain: readFile('tls.crt') };
+  const credentials = grpc.ServerCredentials.createSsl(readFile('ca.crt'), [keyPair], true);
+  const server = new grpc.Server();
+  context.after(() => server.forceShutdown());
+  server.addService(Gateway.service, { getOutcome: (_, reply) => reply(null, { committed: {} }) });
+  const bindServer = promisify(server.bindAsync.bind(server));
+  return { server, port: await bindServer(`127.0.0.1:${requestedPort}`, credentials) };
+}
+
+test('reloads the TLS directory for a new connection, unless it is invalid', async (context) => {
+  const parentDirectory = mkdtempSync(join(tmpdir(), 'intervalkv-'));
+  context.after(() => rmSync(parentDirectory, { recursive: true }));
+  const tlsDirectory = issueCertificate(parentDirectory, 'old');
+  const rotatedDirectory = issueCertificate(parentDirectory, 'new');
+  const { server, port } = await startMockGateway(context, tlsDirectory, 0);
+  const session = new Session([`localhost:${port}`], { tlsDirectory, timeoutMs: 30_000 });
+  context.after(() => session.close());
+
+  writeFileSync(join(tlsDirectory, 'ca.crt'), '');
+  assert.equal(await session.resolveOutcome('id'), true);
+
+  server.forceShutdown();
+  await startMockGateway(context, rotatedDirectory, port);
+  cpSync(rotatedDirectory, tlsDirectory, { recursive: true });
+  assert.equal(await session.resolveOutcome('id'), true);
+});
