@@ -10,3 +10,5 @@
 
 **Open.** A proxy or session without any traffic still misses such a replacement, because nodes send no map unasked. That would be a new message.
 `findsANodeAfterAllKnownOnesHaveLeftBetweenTwoReloads` is expected to fail.
+
+**Cost.** No change of a format or protocol. The speed was not measured for this fix alone.

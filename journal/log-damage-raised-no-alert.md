@@ -9,3 +9,5 @@
 **Tests.** `DamagedReplicaTest.countsRepairedLogDamageButNoPowerLoss`, which fails without the fix, and a case in `alerts-test.yml`.
 
 **Limit.** A flipped bit that is corrected before its file is opened is only logged.
+
+**Cost.** One more metric, and operators must install the new alert rules. The speed was not measured for this fix alone.

@@ -11,3 +11,5 @@ so the planner selects another target.
 **Test.** `DamagedReplicaTest.rebuildsOnAnotherNodeWhileARewriteWaitsForSpace`, which fails without the fix.
 
 **Limit.** Without another target, the rebuild waits for the repair.
+
+**Cost.** Until its repair, such a loop takes no new replica of any shard. The speed was not measured for this fix alone.
