@@ -182,17 +182,26 @@ class IdempotencyTest extends ScriptedClusterFixture {
         .hasMessageContaining("scope");
   }
 
-  private void writeUnscopedRow() {
+  private void writeUnscopedRow(String valueHex) {
     commitWrites(
         transaction ->
             transaction.restoreRow(
                 Key.decode(new BinaryReader(HexFormat.of().parseHex(UNSCOPED_KEY_HEX))),
-                new Value.Bytes(HexFormat.of().parseHex(UNSCOPED_VALUE_HEX))));
+                new Value.Bytes(HexFormat.of().parseHex(valueHex))));
+  }
+
+  /** An abandoned restore replaces the results that it has written with fences. */
+  @Test
+  void commitsOnceAfterAFenceHasReplacedAnUnscopedRow() {
+    writeUnscopedRow("03");
+
+    assertThat(commitResult(OPTIONS, "bin 18")).isEqualTo("bin 18");
+    assertThat(commitResult(OPTIONS, "bin 19")).isEqualTo("bin 18");
   }
 
   @Test
   void refusesAnotherRequestWithTheNameOfAnUnscopedRow() {
-    writeUnscopedRow();
+    writeUnscopedRow(UNSCOPED_VALUE_HEX);
 
     assertThatThrownBy(() -> commitResult(createOptions("billing", "other"), "invoice"))
         .hasCauseInstanceOf(IdempotencyMismatchException.class);
@@ -201,7 +210,7 @@ class IdempotencyTest extends ScriptedClusterFixture {
 
   @Test
   void replaysAnUnscopedRowWithTheSameDigestAfterOneRead() {
-    writeUnscopedRow();
+    writeUnscopedRow(UNSCOPED_VALUE_HEX);
     List<Request> reads = new ArrayList<>();
     cluster
         .getNetwork()

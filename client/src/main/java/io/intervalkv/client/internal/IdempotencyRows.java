@@ -49,11 +49,13 @@ final class IdempotencyRows {
 
   /** Returns the one of the rows of {@link #getKeys} that records a commit, or null. */
   @Nullable VersionedValue findResultRow(List<VersionedValue> rows) {
-    if (rows.get(0).typedValue() != null && !isFence(rows.get(0))) {
-      return rows.get(0);
-    }
     // An unscoped row may belong to any scope, so ignoring it could commit its key twice.
-    return rows.get(1).typedValue() != null ? rows.get(1) : null;
+    for (VersionedValue row : rows) {
+      if (row.typedValue() != null && !isFence(row)) {
+        return row;
+      }
+    }
+    return null;
   }
 
   /**
