@@ -97,32 +97,58 @@ class NodeServerTest {
     verifyValue();
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void stopsAndReportsFatalErrorFromLog() throws IOException {
-    cluster.stopNodes(1);
-    NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
-    Path logDirectory = cluster.getDirectory(1).resolve("loop-0", "log");
-    // After a flush of the state, which may precede the stop, no replica needs the first segment.
-    List<Path> segments =
-        LocalDirectory.openDirectory(logDirectory).listFiles().stream()
-            .filter(name -> name.startsWith("segment-"))
-            .map(logDirectory::resolve)
-            .toList();
-    Map<Path, byte[]> damagedContents = new HashMap<>();
+  void stopsAndReportsFatalErrorFromLog(boolean areAllSegmentsDamaged) throws IOException {
+    List<Path> segments = createUnflushedLog();
+    assertThat(segments).hasSizeGreaterThan(2);
+    Map<Path, byte[]> expectedContents = new HashMap<>();
     for (Path segment : segments) {
       byte[] bytes = Files.readAllBytes(segment);
-      Arrays.fill(bytes, (byte) 1);
-      damagedContents.put(Files.write(segment, bytes), bytes);
+      if (areAllSegmentsDamaged || segment.equals(segments.getFirst())) {
+        Arrays.fill(bytes, (byte) 1);
+        Files.write(segment, bytes);
+      }
+      expectedContents.put(segment, bytes);
     }
 
+    NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
     try (NodeServer server =
         NodeServer.start(config, cluster.getAddress(1), cluster.getDirectory(1))) {
       assertThat(server.awaitTermination().orElseThrow())
           .hasCauseInstanceOf(CorruptStorageException.class)
           .hasMessageContaining("replication factor 1");
     }
-    damagedContents.forEach((segment, bytes) -> assertThat(segment).hasBinaryContent(bytes));
+    expectedContents.forEach((segment, bytes) -> assertThat(segment).hasBinaryContent(bytes));
+  }
+
+  /**
+   * Replaces {@link #cluster} with a stopped one, and returns the segments of its first loop. Its
+   * state has never been flushed, so its replicas need the first segment.
+   */
+  private List<Path> createUnflushedLog() throws IOException {
+    cluster.close();
+    cluster = TestCluster.createWithoutFlushes(directory.resolve("unflushed"));
+    cluster.startNodes(1);
+    try (TestClient client = cluster.connectClient()) {
+      // The third segment is prepared only after the second one has received batches.
+      for (int index = 0; listSegments().size() < 3; index++) {
+        client.commitValues(Map.of(Key.of("key" + index), VALUE));
+      }
+    }
+    cluster.stopNodes(1);
+    assertThat(cluster.getDirectory(1).resolve("loop-0", "state"))
+        .isDirectoryNotContaining("glob:**.sst");
+    return listSegments();
+  }
+
+  private List<Path> listSegments() {
+    Path logDirectory = cluster.getDirectory(1).resolve("loop-0", "log");
+    return LocalDirectory.openDirectory(logDirectory).listFiles().stream()
+        .filter(name -> name.startsWith("segment-"))
+        .map(logDirectory::resolve)
+        .toList();
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Starts a node without other replicas on a state directory that it must not use. */
 class StateDirectoryTest {
@@ -83,18 +90,21 @@ class StateDirectoryTest {
   }
 
   @Test
-  void keepsItsTablesIfTheManifestHasLostTheLastFlush() throws IOException {
+  void keepsItsTablesIfTheManifestHasLostTheLastFlush() throws IOException, RocksDBException {
     flushAndStopNode(cluster);
     Path state = findFlushedState(cluster);
     Path manifest = state.resolve(Files.readString(state.resolve("CURRENT")).strip());
     byte[] content = Files.readAllBytes(manifest);
     // The record of each table names its checksum function.
     int firstTableOffset = new String(content, ISO_8859_1).indexOf("FileChecksum");
+    deleteTrashFiles(state);
 
-    verifyTruncationIsRefused(manifest, Arrays.copyOf(content, firstTableOffset), "shard");
+    Files.write(manifest, Arrays.copyOf(content, firstTableOffset));
+    verifyTruncationIsRefused(manifest, "shard");
+    Files.write(manifest, Arrays.copyOf(content, content.length / 2));
     // A background compaction may have replaced the tables of the first half.
     verifyTruncationIsRefused(
-        manifest, Arrays.copyOf(content, content.length / 2), "shard|it references deleted files");
+        manifest, hasAllReferencedFiles(state) ? "shard" : "it references deleted files");
 
     Files.write(manifest, content);
     cluster.startNodes(1);
@@ -103,26 +113,45 @@ class StateDirectoryTest {
     }
   }
 
-  private void verifyTruncationIsRefused(Path manifest, byte[] content, String reasonPattern)
-      throws IOException {
-    Files.write(manifest, content);
+  private void verifyTruncationIsRefused(Path manifest, String expectedReason) {
     Path state = findFlushedState(cluster);
-    List<String> fileNames = listFilesWithoutTrash(state);
+    List<String> fileNames = LocalDirectory.openDirectory(state).listFiles();
 
     verifyStartFails(
             cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT),
             cluster.getDirectory(1),
             manifest.getFileName() + " is corrupt")
-        .hasMessageFindingMatch("it has lost records: (" + reasonPattern + ")");
+        .hasMessageContaining("it has lost records: " + expectedReason);
 
-    assertThat(listFilesWithoutTrash(state)).isEqualTo(fileNames);
+    assertThat(LocalDirectory.openDirectory(state).listFiles()).isEqualTo(fileNames);
   }
 
-  /** Any opening, also a read-only one, finishes the deletion of compacted files. */
-  private static List<String> listFilesWithoutTrash(Path state) {
-    return LocalDirectory.openDirectory(state).listFiles().stream()
-        .filter(name -> !name.endsWith(".trash"))
-        .toList();
+  /** Finishes the deletion of compacted files, which the stop may have interrupted. */
+  private static void deleteTrashFiles(Path state) throws IOException {
+    for (String name : LocalDirectory.openDirectory(state).listFiles()) {
+      if (name.endsWith(".trash")) {
+        Files.delete(state.resolve(name));
+      }
+    }
+  }
+
+  /** Returns whether each table and blob file that RocksDB finds in the manifest exists. */
+  private static boolean hasAllReferencedFiles(Path state) throws RocksDBException {
+    try (Options options = new Options().setParanoidChecks(false);
+        DBOptions databaseOptions = new DBOptions(options);
+        ColumnFamilyOptions familyOptions = new ColumnFamilyOptions(options);
+        RocksDB database =
+            RocksDB.openReadOnly(
+                databaseOptions,
+                state.toString(),
+                RocksDB.listColumnFamilies(options, state.toString()).stream()
+                    .map(name -> new ColumnFamilyDescriptor(name, familyOptions))
+                    .toList(),
+                new ArrayList<>())) {
+      return database.getLiveFiles(/* flushMemtable= */ false).files.stream()
+          .filter(name -> name.endsWith(".sst") || name.endsWith(".blob"))
+          .allMatch(name -> Files.exists(Path.of(state.toString(), name)));
+    }
   }
 
   /** Writes until one loop has recorded a flush. The second one starts after that. */

@@ -42,8 +42,12 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster(Path directory, int nodeCount, int retainedSegmentCount) throws IOException {
+    this(directory, nodeCount, createTuning(retainedSegmentCount, /* maxReplayBytes= */ 1 << 20));
+  }
+
+  private TestCluster(Path directory, int nodeCount, NodeTuning tuning) throws IOException {
     this.directory = directory;
-    this.tuning = createTuning(retainedSegmentCount);
+    this.tuning = tuning;
     List<NodeAddress> addresses = new ArrayList<>();
     for (int index = 0; index < nodeCount; index++) {
       addresses.add(new NodeAddress(PortAllocator.HOST, PortAllocator.allocateRange(1)));
@@ -51,7 +55,13 @@ final class TestCluster implements AutoCloseable {
     settings = new ClusterSettings(addresses, SHARD_COUNT);
   }
 
-  private static NodeTuning createTuning(int retainedSegmentCount) {
+  /** Returns one node, which does not flush its state before its log has about 1 GiB. */
+  static TestCluster createWithoutFlushes(Path directory) throws IOException {
+    int logBytes = 1 << 30;
+    return new TestCluster(directory, 1, createTuning(logBytes / SEGMENT_BYTES, logBytes));
+  }
+
+  private static NodeTuning createTuning(int retainedSegmentCount, long maxReplayBytes) {
     return new NodeTuning(
         new RaftSettings(15_000_000, 100_000_000, 64 << 10, 1 << 20, 64 << 10, 32 << 20),
         new LogSettings(SEGMENT_BYTES, (long) retainedSegmentCount * SEGMENT_BYTES),
@@ -67,7 +77,7 @@ final class TestCluster implements AutoCloseable {
         ShardSettings.DEFAULT,
         SnapshotSettings.DEFAULT,
         RequestLimits.DEFAULT,
-        1 << 20);
+        maxReplayBytes);
   }
 
   ClusterSettings getSettings() {
