@@ -33,3 +33,6 @@ Without its annotation, each one failed at its last check, for the documented re
 
 `DescriptorExhaustionTest` could pass by timing: one free descriptor is enough for its flush, and a background thread can hold one while the test takes the others.
 That did not occur in 40 runs. The test now takes the descriptors twice.
+
+At `d943f1e7`, all 28 expected failures failed for their documented reason. Two would also have accepted an unrelated failure:
+`DescriptorExhaustionTest` a process that hangs, and `LargeValueFloodTest` any of four other assertions on any of 512 seeds. They no longer do.

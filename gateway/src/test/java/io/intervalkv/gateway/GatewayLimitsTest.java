@@ -40,7 +40,8 @@ class GatewayLimitsTest {
         "v".repeat(Limits.MAX_TRANSACTION_BYTES / keyCount - "default00000".length() - 1);
     Write.Builder[] writes =
         List.of(keys).stream().map(key -> createPut(key, value)).toArray(Write.Builder[]::new);
-    assertThat(gateway.commitWrites(writes).hasCommitted()).isTrue();
+    var response = gateway.commitWrites(writes);
+    assertThat(response.hasCommitted()).as("%s", response).isTrue();
     assertThat(gateway.sendRequest(createRead(keys)).getRows().getRowsList())
         .hasSize(keyCount)
         .allMatch(row -> row.getData().toStringUtf8().equals(value));

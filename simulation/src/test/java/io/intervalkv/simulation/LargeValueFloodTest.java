@@ -29,22 +29,17 @@ class LargeValueFloodTest {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  private record FloodResult(Phase small, Phase large) {}
+
   private SimulatedCluster cluster;
 
   /** Nodes that have just started have longer election timeouts, and no measurements. */
   @ParameterizedTest
   @CsvSource({"1, 0", "2, 0", "1, 25", "2, 25"})
   void keepsSmallTransactionsFastAndRefusesTheExcessOfLargeOnes(int seed, int idleSeconds) {
-    startCluster(seed, idleSeconds);
-    cluster
-        .getNodes()
-        .forEach(node -> node.getMachine().setReplicationNanosPerByte(LINK_NANOS_PER_BYTE));
-    OpenLoad load = new OpenLoad(cluster, DatabaseOptions.DEFAULT.timeout());
-    load.runPhase(200, 1);
-
-    Phase large = startFlood();
-    Phase small = load.runPhase(200, FLOOD_SECONDS);
-    cluster.getScheduler().advanceTime(TIMEOUT.plusMillis(200));
+    FloodResult result = runFlood(seed, idleSeconds);
+    Phase small = result.small();
+    Phase large = result.large();
 
     assertThat(small.committedCount).isEqualTo(small.startedCount);
     assertThat(small.maxLatencyMillis).isLessThan(80);
@@ -61,7 +56,9 @@ class LargeValueFloodTest {
       withExceptions = AssertionError.class)
   void keepsSmallTransactionsFastOnEverySeed() {
     for (int seed = 165; seed < 165 + 512; seed++) {
-      keepsSmallTransactionsFastAndRefusesTheExcessOfLargeOnes(seed, /* idleSeconds= */ 25);
+      assertThat(runFlood(seed, /* idleSeconds= */ 25).small().maxLatencyMillis)
+          .as("seed %d", seed)
+          .isLessThan(80);
     }
   }
 
@@ -77,6 +74,20 @@ class LargeValueFloodTest {
 
     assertThat(errors).isEmpty();
     assertThat(commitCounts).doesNotContain(0, 1);
+  }
+
+  private FloodResult runFlood(int seed, int idleSeconds) {
+    startCluster(seed, idleSeconds);
+    cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().setReplicationNanosPerByte(LINK_NANOS_PER_BYTE));
+    OpenLoad load = new OpenLoad(cluster, DatabaseOptions.DEFAULT.timeout());
+    load.runPhase(200, 1);
+
+    Phase large = startFlood();
+    Phase small = load.runPhase(200, FLOOD_SECONDS);
+    cluster.getScheduler().advanceTime(TIMEOUT.plusMillis(200));
+    return new FloodResult(small, large);
   }
 
   private void startCluster(int seed, int idleSeconds) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -63,7 +64,10 @@ class DescriptorExhaustionTest {
             .redirectOutput(output.toFile())
             .start();
     try {
-      assertThat(process.waitFor(3, TimeUnit.MINUTES)).as("has exited").isTrue();
+      // An AssertionError would count as the expected failure.
+      if (!process.waitFor(3, TimeUnit.MINUTES)) {
+        throw new TimeoutException("scenario=" + scenario + " did not exit within 3 minutes");
+      }
       return process.exitValue();
     } finally {
       process.destroyForcibly().waitFor();
