@@ -11,6 +11,7 @@ import io.intervalkv.simulation.fault.FaultInjector;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.simulation.workload.OverloadScenario;
 import io.intervalkv.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,11 @@ public final class Simulation {
 
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(200);
 
+  /** These values select none of the seeds that the build runs without an overload. */
+  static final long FIRST_OVERLOAD_SEED = 129;
+
+  static final long OVERLOAD_SEED_INTERVAL = 11;
+
   private Simulation() {}
 
   /**
@@ -46,7 +52,7 @@ public final class Simulation {
     trace.printLine(cluster.getConfiguration()::toString);
     RuntimeException failure = null;
     try {
-      runPhases(cluster, random);
+      runPhases(cluster, random, hasOverload(seed));
     } catch (RuntimeException exception) {
       failure = exception;
       trace.printLine(exception::toString);
@@ -58,12 +64,18 @@ public final class Simulation {
     return new SimulationResult(seed, trace.getHash(), failure, trace.getCounters());
   }
 
+  private static boolean hasOverload(long seed) {
+    return seed >= FIRST_OVERLOAD_SEED
+        && (seed - FIRST_OVERLOAD_SEED) % OVERLOAD_SEED_INTERVAL == 0;
+  }
+
   private static void checkMapsPeriodically(SimulatedCluster cluster) {
     cluster.findLatestMap();
     cluster.getScheduler().schedule(MAP_CHECK_INTERVAL_NANOS, () -> checkMapsPeriodically(cluster));
   }
 
-  private static void runPhases(SimulatedCluster cluster, RandomGenerator random) {
+  private static void runPhases(
+      SimulatedCluster cluster, RandomGenerator random, boolean hasOverload) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
     FaultInjector faults = new FaultInjector(cluster);
@@ -85,7 +97,11 @@ public final class Simulation {
     operator.confirmDisksPeriodically(Draws.drawDuration(random, 50, 5000));
     comparator.samplePeriodically();
     checkMapsPeriodically(cluster);
-    scheduler.advanceTime(Draws.drawDuration(random, 3000, 10_000));
+    Duration faultDuration = Draws.drawDuration(random, 3000, 10_000);
+    if (hasOverload) {
+      new OverloadScenario(workload, cluster).startArrivals(faultDuration);
+    }
+    scheduler.advanceTime(faultDuration);
 
     faults.stop();
     operator.recordEndOfFaults();

@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 120;
+  private static final int OVERLOAD_SEED_COUNT = 12;
   private static final int DETERMINISM_SEED_COUNT = 6;
 
   /** Prints the summary that {@link #givesSameTraceInAnotherJvm} compares. */
@@ -119,6 +121,21 @@ class SimulationTest {
         .allSatisfy(
             counterName ->
                 assertThat(report.getEventCount(counterName)).as(counterName).isPositive());
+  }
+
+  @Test
+  void passesSeedsWithAnOverloadAndReachesShedding() {
+    List<SimulationResult> results =
+        LongStream.range(0, OVERLOAD_SEED_COUNT)
+            .parallel()
+            .map(
+                index -> Simulation.FIRST_OVERLOAD_SEED + index * Simulation.OVERLOAD_SEED_INTERVAL)
+            .mapToObj(seed -> Simulation.runSeed(seed, null))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
+        .anyMatch(result -> result.counters().containsKey("client.shed_transactions"));
   }
 
   @Test

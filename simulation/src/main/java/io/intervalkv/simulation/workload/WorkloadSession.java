@@ -9,6 +9,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.IdempotencyMismatchException;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.ReadView;
@@ -24,10 +25,10 @@ import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.history.TransactionRecord;
 import io.intervalkv.history.TransactionRecord.Outcome;
 import io.intervalkv.protocol.AbortReason;
-import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.SimulatedEventLoop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,15 +61,17 @@ final class WorkloadSession {
   private final RandomGenerator random;
   private final CallTracker calls;
   private final long creationTime;
+  private final Duration sessionTimeout;
   private @Nullable Database database;
   private long lastCommitStartNanos = -1;
 
   /** The options of one transaction, and where its session token came from. */
   private record Origin(TransactionOptions options, int tokenSessionId, long tokenTime) {}
 
-  WorkloadSession(Workload workload, SimulatedClient client) {
+  WorkloadSession(Workload workload, SimulatedClient client, Duration sessionTimeout) {
     this.workload = workload;
     this.client = client;
+    this.sessionTimeout = sessionTimeout;
     this.recorder = workload.getRecorder();
     this.scheduler = client.getMachine().getScheduler();
     this.random = scheduler.createRandom();
@@ -93,15 +96,18 @@ final class WorkloadSession {
   }
 
   /** Connects, with retries, and then runs {@code workerCount} concurrent transaction loops. */
-  void start(Duration timeout, int workerCount) {
+  void start(int workerCount) {
     calls.trackCall(
         "connect",
         client
-            .connect(DatabaseOptions.DEFAULT.withConnectTimeout(timeout).withTimeout(timeout))
+            .connect(
+                DatabaseOptions.DEFAULT
+                    .withConnectTimeout(sessionTimeout)
+                    .withTimeout(sessionTimeout))
             .thenAccept(connected -> database = connected),
         () -> {
           if (database == null) {
-            start(timeout, workerCount);
+            start(workerCount);
             return;
           }
           for (int index = 0; index < workerCount; index++) {
@@ -167,7 +173,7 @@ final class WorkloadSession {
     return calls;
   }
 
-  EventLoop getLoop() {
+  SimulatedEventLoop getLoop() {
     return client.getLoop();
   }
 
@@ -192,16 +198,24 @@ final class WorkloadSession {
               } else if (drawChance(random, ORDER_SCENARIO_PROBABILITY)) {
                 new OrderScenario(workload, random).startSnapshotAfterWrite(this);
               }
-              TransactionPlan plan = workload.drawPlan(random);
-              if (plan.isSnapshot()) {
-                runSnapshotTransaction(plan, drawOrigin());
-              } else if (drawChance(random, 0.35)) {
-                runWithRetries(
-                    plan, drawOrigin(), random.nextBoolean() ? workload.drawRequest(random) : null);
-              } else {
-                runOneAttempt(plan, drawOrigin());
-              }
+              runTransaction(this::scheduleTransaction);
             });
+  }
+
+  /** Runs one random transaction, and then {@code continuation}. */
+  void runTransaction(Runnable continuation) {
+    TransactionPlan plan = workload.drawPlan(random);
+    if (plan.isSnapshot()) {
+      runSnapshotTransaction(plan, drawOrigin(), continuation);
+    } else if (drawChance(random, 0.35)) {
+      runWithRetries(
+          plan,
+          drawOrigin(),
+          random.nextBoolean() ? workload.drawRequest(random) : null,
+          continuation);
+    } else {
+      runOneAttempt(plan, drawOrigin(), continuation);
+    }
   }
 
   private Origin drawOrigin() {
@@ -229,7 +243,7 @@ final class WorkloadSession {
         options.withSessionToken(token), source.client.getClientId(), recorder.advanceTime());
   }
 
-  private void runOneAttempt(TransactionPlan plan, Origin origin) {
+  private void runOneAttempt(TransactionPlan plan, Origin origin, Runnable continuation) {
     long startNanos = scheduler.getNowNanos();
     Transaction transaction = getDatabase().beginTransaction(origin.options);
     RecordedAttempt attempt = beginAttempt(transaction, origin, recorder.advanceTime());
@@ -248,20 +262,33 @@ final class WorkloadSession {
                 });
     calls.trackCall(
         "transaction",
-        result.exceptionallyCompose(error -> recordError(attempt, error)),
+        result.exceptionallyCompose(
+            error -> {
+              countShedTransaction(origin, startNanos, error);
+              return recordError(attempt, error);
+            }),
         () -> {
           transaction.rollback();
           attempt.finish(Outcome.NOT_COMMITTED, 0);
-          scheduleTransaction();
+          continuation.run();
         });
   }
 
-  private void runSnapshotTransaction(TransactionPlan plan, Origin origin) {
+  /** Without shedding, a refusal takes at least a quarter of the timeout. */
+  private void countShedTransaction(Origin origin, long startNanos, Throwable error) {
+    Duration timeout = Objects.requireNonNullElse(origin.options.timeout(), sessionTimeout);
+    if (unwrapError(error) instanceof DatabaseOverloadedException
+        && scheduler.getNowNanos() - startNanos < timeout.toNanos() / 4) {
+      scheduler.getTrace().addCount("client.shed_transactions", 1);
+    }
+  }
+
+  private void runSnapshotTransaction(TransactionPlan plan, Origin origin, Runnable continuation) {
     runSnapshot(
         origin,
         Draws.drawElement(random, List.of(SnapshotFreshness.values())),
         attempt -> plan.runSteps(attempt, client.getLoop()),
-        this::scheduleTransaction);
+        continuation);
   }
 
   void runSnapshot(
@@ -302,7 +329,10 @@ final class WorkloadSession {
 
   /** The result of the body is the number of its attempt, so that a replay names its origin. */
   private void runWithRetries(
-      TransactionPlan plan, Origin origin, @Nullable IdempotentRequest request) {
+      TransactionPlan plan,
+      Origin origin,
+      @Nullable IdempotentRequest request,
+      Runnable continuation) {
     long startNanos = scheduler.getNowNanos();
     long callTime = recorder.advanceTime();
     long earlierAttemptCount = recorder.getAttempts().size();
@@ -345,7 +375,7 @@ final class WorkloadSession {
                       ? CompletableFuture.failedFuture(error)
                       : recordError(attempts.getLast(), error);
                 }),
-        this::scheduleTransaction);
+        continuation);
   }
 
   private void recordRequestError(
