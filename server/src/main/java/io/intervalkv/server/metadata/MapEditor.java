@@ -2,6 +2,7 @@ package io.intervalkv.server.metadata;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,17 +53,23 @@ final class MapEditor {
   private final Proposer proposer;
 
   private final NonceTable nonces;
+  private final LeaderProbe leaderProbe;
   private ClusterMap committedMap;
   private List<PendingRequest> waitingRequests = new ArrayList<>();
 
   /**
-   * The end of each valid {@link Request.RefuseReplicas}, which a node repeats to the next leader,
-   * or of the time in which a node may report back.
+   * The end of each valid {@link Request.RefuseReplicas}, which a node repeats to the next leader.
    */
   private final Map<Integer, Long> refusalEndNanosByNodeId = new HashMap<>();
 
-  /** Whether a refusal has begun or ended since the start of the last plan. */
-  private boolean haveRefusalsChanged;
+  /** The end of the time in which a node that is down may report back. */
+  private final Map<Integer, Long> graceEndNanosByNodeId = new HashMap<>();
+
+  /** The next plan cancels their moves, which would block those of other shards. */
+  private List<ShardInfo> leaderlessShards = new ArrayList<>();
+
+  /** Whether one of the three fields above has changed since the start of the last plan. */
+  private boolean hasInputChanged;
 
   /** Answers the requests of the entry in flight, if there is one. */
   private @Nullable Runnable commitTask;
@@ -86,7 +94,13 @@ final class MapEditor {
     this.nonces = new NonceTable(loop.getRandom(), /* slotCount= */ 1);
     this.committedMap = map;
     this.nextEpochNanos = loop.getMonotonicNanos();
+    this.leaderProbe = new LeaderProbe(context, this::handleLeaderlessShard);
+    leaderProbe.applyMap(map);
     schedulePlan();
+    // The map does not store when the previous leader marked a node as down.
+    map.getNodes().stream()
+        .filter(NodeInfo::isDown)
+        .forEach(node -> startPeriod(graceEndNanosByNodeId, node.nodeId(), REPORT_BACK_SECONDS));
   }
 
   void handleRequest(Request.MembershipRequest request, Responder responder) {
@@ -94,19 +108,13 @@ final class MapEditor {
       return;
     }
     if (request instanceof Request.RefuseReplicas refusal) {
-      // The refusal of a node that is down would extend its time to report back.
-      if (isNodeUp(refusal.nodeId())) {
-        recordRefusal(refusal.nodeId(), Request.RefuseReplicas.VALIDITY_SECONDS);
-      }
+      startPeriod(
+          refusalEndNanosByNodeId, refusal.nodeId(), Request.RefuseReplicas.VALIDITY_SECONDS);
       responder.sendReply(new Reply.MapReply(committedMap));
       return;
     }
-    if (request instanceof Request.ReportNodeHealth report) {
-      if (report.isDown()) {
-        recordRefusal(report.nodeId(), REPORT_BACK_SECONDS);
-      } else {
-        refusalEndNanosByNodeId.remove(report.nodeId());
-      }
+    if (request instanceof Request.ReportNodeHealth report && report.isDown()) {
+      startPeriod(graceEndNanosByNodeId, report.nodeId(), REPORT_BACK_SECONDS);
     }
     // Only a change of state can be undone: by an earlier one, or by the join of a removed node.
     if (request instanceof Request.SetNodeState) {
@@ -129,29 +137,32 @@ final class MapEditor {
 
   void stop() {
     isStopped = true;
+    leaderProbe.stop();
   }
 
-  private boolean isNodeUp(int nodeId) {
-    return committedMap.hasNode(nodeId) && !committedMap.getNode(nodeId).isDown();
-  }
-
-  private void recordRefusal(int nodeId, long validitySeconds) {
-    long validityNanos = TimeUnit.SECONDS.toNanos(validitySeconds);
-    long endNanos = loop.getMonotonicNanos() + validityNanos;
-    if (refusalEndNanosByNodeId.put(nodeId, endNanos) == null) {
-      handleRefusalChange();
+  private void startPeriod(Map<Integer, Long> endNanosByNodeId, int nodeId, long durationSeconds) {
+    long durationNanos = TimeUnit.SECONDS.toNanos(durationSeconds);
+    long endNanos = loop.getMonotonicNanos() + durationNanos;
+    if (endNanosByNodeId.put(nodeId, endNanos) == null) {
+      handleInputChange();
     }
     loop.schedule(
-        validityNanos,
+        durationNanos,
         () -> {
-          if (refusalEndNanosByNodeId.remove(nodeId, endNanos)) {
-            handleRefusalChange();
+          if (endNanosByNodeId.remove(nodeId, endNanos)) {
+            handleInputChange();
           }
         });
   }
 
-  private void handleRefusalChange() {
-    haveRefusalsChanged = true;
+  private void handleLeaderlessShard(ShardInfo shard) {
+    LOGGER.info("No leader of shard {} answers, so its move is cancelled", shard.shardId());
+    leaderlessShards.add(shard);
+    handleInputChange();
+  }
+
+  private void handleInputChange() {
+    hasInputChanged = true;
     if (!isBusy) {
       schedulePlan();
     }
@@ -170,19 +181,35 @@ final class MapEditor {
     List<PendingRequest> requests = waitingRequests;
     waitingRequests = new ArrayList<>();
     Set<Integer> refusingNodeIds = Set.copyOf(refusalEndNanosByNodeId.keySet());
-    haveRefusalsChanged = false;
+    Set<Integer> gracePeriodNodeIds = Set.copyOf(graceEndNanosByNodeId.keySet());
+    List<ShardInfo> stalledShards = leaderlessShards;
+    leaderlessShards = new ArrayList<>();
+    hasInputChanged = false;
     executor.submit(
-        () -> computePlan(base, requests, refusingNodeIds), plan -> proposePlan(plan, requests));
+        () -> computePlan(base, requests, refusingNodeIds, gracePeriodNodeIds, stalledShards),
+        plan -> proposePlan(plan, requests));
   }
 
   private Plan computePlan(
-      ClusterMap base, List<PendingRequest> requests, Set<Integer> refusingNodeIds) {
+      ClusterMap base,
+      List<PendingRequest> requests,
+      Set<Integer> refusingNodeIds,
+      Set<Integer> gracePeriodNodeIds,
+      List<ShardInfo> stalledShards) {
     MapDraft draft = new MapDraft(base);
     List<Optional<String>> refusals = new ArrayList<>();
     for (PendingRequest pending : requests) {
       refusals.add(Optional.ofNullable(MembershipChanges.applyRequest(draft, pending.request)));
     }
-    PlacementPlanner.planChanges(draft, settings.maxMovesPerNode(), refusingNodeIds);
+    stalledShards.forEach(draft::cancelMove);
+    Set<Integer> excludedNodeIds =
+        draft.listNodes().stream()
+            .filter(
+                node ->
+                    (node.isDown() ? gracePeriodNodeIds : refusingNodeIds).contains(node.nodeId()))
+            .map(NodeInfo::nodeId)
+            .collect(Collectors.toSet());
+    PlacementPlanner.planChanges(draft, settings.maxMovesPerNode(), excludedNodeIds);
     ClusterMap map = draft.buildMap();
     return new Plan(
         map, map.getEpoch() > base.getEpoch() ? map.encodeToBytes() : EMPTY_COMMAND, refusals);
@@ -207,9 +234,10 @@ final class MapEditor {
       context.countEvent("map_epochs_committed");
       logNodeChanges(plan.map);
       committedMap = plan.map;
+      leaderProbe.applyMap(committedMap);
     }
     isBusy = false;
-    if (isChanged || haveRefusalsChanged || !waitingRequests.isEmpty()) {
+    if (isChanged || hasInputChanged || !waitingRequests.isEmpty()) {
       schedulePlan();
     }
     for (int index = 0; index < requests.size(); index++) {

@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,7 +48,7 @@ public final class MapDraft {
         allShards.subList(1, allShards.size()));
   }
 
-  List<NodeInfo> listNodes() {
+  public List<NodeInfo> listNodes() {
     return List.copyOf(nodes.values());
   }
 
@@ -96,6 +97,15 @@ public final class MapDraft {
 
   void putShard(ShardInfo shard) {
     isChanged |= !shard.equals(shards.put(shard.shardId(), shard));
+  }
+
+  /** Cancels the running move of {@code shard}, unless the draft has another generation of it. */
+  public void cancelMove(ShardInfo shard) {
+    ShardInfo current = Objects.requireNonNull(shards.get(shard.shardId()));
+    if (current.generation() == shard.generation()) {
+      ReplicaMove move = Objects.requireNonNull(current.move());
+      putShard(current.withMove(new ReplicaMove(move.source(), move.target(), true)));
+    }
   }
 
   boolean wasRemoved(int nodeId) {

@@ -5,9 +5,9 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.server.placement.Layout.Step;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -15,14 +15,16 @@ import java.util.function.Predicate;
 /**
  * Starts the steps of the {@link GoalPlanner} that the limits on concurrent moves allow. A move
  * between available nodes must by itself improve the zones of its shard or the balance of the two
- * nodes, or bring a replica to its group or its target loop, so the moves come to an end.
+ * nodes, or bring a replica to its group or its target loop, so the moves come to an end. Such a
+ * balancing move is cancelled if it blocks a drain or a rebuild.
  */
 final class MovePlanner {
+  private record RunningMove(ShardInfo shard, int senderId, int targetId, boolean isBalancing) {}
+
   private final MapDraft draft;
   private final int maxMovesPerNode;
   private final Layout layout;
-  private final Map<Integer, Integer> incomingCounts = new HashMap<>();
-  private final Map<Integer, Integer> outgoingCounts = new HashMap<>();
+  private final List<RunningMove> runningMoves = new ArrayList<>();
 
   MovePlanner(MapDraft draft, int maxMovesPerNode) {
     this.draft = draft;
@@ -36,11 +38,22 @@ final class MovePlanner {
     for (Step step : GoalPlanner.listSteps(draft, isValidTarget)) {
       ShardInfo shard = Objects.requireNonNull(draft.findShard(step.shardId()));
       // The later steps of a shard assume that its first has ended.
-      if (visitedShardIds.add(step.shardId())
-          && shard.move() == null
-          && isValidSource.test(draft.getHost(step.source()))
-          && isValidTarget.test(step.target())
-          && isWithinLimits(shard, step)
+      if (!visitedShardIds.add(step.shardId())
+          || !draft.hasMajority(shard)
+          || !isValidSource.test(draft.getHost(step.source()))
+          || !isValidTarget.test(step.target())) {
+        continue;
+      }
+      int senderId = findSenderId(shard);
+      // Each limit applies to the moves that its predicate selects.
+      List<Predicate<RunningMove>> limits =
+          List.of(
+              move -> move.targetId == step.target().nodeId(), move -> move.senderId == senderId);
+      if (!draft.getHost(step.source()).isAvailable()) {
+        preemptBalancingMoves(shard, limits);
+      }
+      if (shard.move() == null
+          && limits.stream().noneMatch(this::isExhausted)
           && isImprovement(step)) {
         ShardInfo moving =
             shard.withMove(new ReplicaMove(step.source(), step.getTargetEndpoint(), false));
@@ -51,12 +64,43 @@ final class MovePlanner {
     }
   }
 
+  /** Cancels the moves that block a step of {@code shard}, if they all only balance. */
+  private void preemptBalancingMoves(ShardInfo shard, List<Predicate<RunningMove>> limits) {
+    if (limits.stream().anyMatch(limit -> isExhausted(limit.and(move -> !move.isBalancing)))) {
+      return;
+    }
+    if (shard.move() != null) {
+      cancelBalancingMove(move -> move.shard.shardId() == shard.shardId());
+      return;
+    }
+    for (Predicate<RunningMove> limit : limits) {
+      while (isExhausted(limit)) {
+        cancelBalancingMove(limit);
+      }
+    }
+  }
+
+  private void cancelBalancingMove(Predicate<RunningMove> selector) {
+    runningMoves.stream()
+        .filter(selector.and(RunningMove::isBalancing))
+        .findFirst()
+        .ifPresent(
+            move -> {
+              runningMoves.remove(move);
+              draft.cancelMove(move.shard);
+            });
+  }
+
   private void countMove(ShardInfo shard) {
     ReplicaMove move = shard.move();
     // The move of a shard without a majority makes no progress, and must not block others.
     if (move != null && !move.isCancelled() && draft.hasMajority(shard)) {
-      incomingCounts.merge(Endpoints.getNodeId(move.target()), 1, Integer::sum);
-      outgoingCounts.merge(findSenderId(shard), 1, Integer::sum);
+      runningMoves.add(
+          new RunningMove(
+              shard,
+              findSenderId(shard),
+              Endpoints.getNodeId(move.target()),
+              draft.getHost(move.source()).isAvailable()));
     }
   }
 
@@ -70,9 +114,8 @@ final class MovePlanner {
         .nodeId();
   }
 
-  private boolean isWithinLimits(ShardInfo shard, Step step) {
-    return incomingCounts.getOrDefault(step.target().nodeId(), 0) < maxMovesPerNode
-        && outgoingCounts.getOrDefault(findSenderId(shard), 0) < maxMovesPerNode;
+  private boolean isExhausted(Predicate<RunningMove> limit) {
+    return runningMoves.stream().filter(limit).count() >= maxMovesPerNode;
   }
 
   private boolean isImprovement(Step step) {

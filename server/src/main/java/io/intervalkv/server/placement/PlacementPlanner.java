@@ -51,7 +51,7 @@ public final class PlacementPlanner {
           && !isValidTarget.test(draft.getHost(move.target()))
           && (draft.getHost(move.source()).isAvailable()
               || !mayReportBack.test(draft.getHost(move.target())))) {
-        draft.putShard(shard.withMove(new ReplicaMove(move.source(), move.target(), true)));
+        draft.cancelMove(shard);
       }
     }
   }
