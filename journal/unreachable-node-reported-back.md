@@ -11,9 +11,8 @@ Requiring a responsive peer was rejected: the lower id opens the connections, so
 
 **Test.** `MembershipTest.rebuildsTheReplicasOfANodeWithOnlyOutboundConnections`; both cases fail without the fix.
 
-A reader of the fix saw that a node can connect to another name of itself. Such an exchange does not count; no test covers that.
+A reader of the fix saw that a node can connect to another name of itself. Such an exchange does not count (`MapGossipTest.ignoresAnExchangeWithTheNodeItself`).
 
 **Cost.** After a partition that outlasted the rebuild delay, a node may stay down until the next exchange, on average for 5 s.
 
-**Open.** Another tester's firewall admitted only the node's zone peer, which shares no shard with it. The node kept reporting back. Requiring a responsive peer in addition was not tried.
-`rebuildsTheReplicasOfANodeThatNoOtherReplicaReaches` is expected to fail.
+Another tester's firewall [admitted one node](zone-firewall-prevented-rebuild.md), which defeated this fix.

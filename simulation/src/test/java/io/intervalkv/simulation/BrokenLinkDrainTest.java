@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
@@ -23,7 +24,10 @@ class BrokenLinkDrainTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void finishesAfterEachReplicaHasPassedTheLeadershipOn(int partitionIndex) {
-    List<Partition> partitions = startBlockedDrain();
+    SimulatedNode target = addTarget();
+    List<Partition> partitions =
+        cluster.getNodes().subList(0, 2).stream().map(node -> blockLink(node, target)).toList();
+    startBlockedDrain();
 
     cluster.getNetwork().removePartition(partitions.get(partitionIndex));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
@@ -33,6 +37,14 @@ class BrokenLinkDrainTest {
 
   @Test
   void keepsTheMovesOfATargetThatReportsBack() {
+    SimulatedNode target = addTarget();
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.target().equals(target.getMachine())
+                    && frame.message() instanceof PeerFrame.ShardFrame);
+    blockLink(cluster.getNodes().getFirst(), target);
     startBlockedDrain();
 
     sendRequest(new Request.ReportNodeHealth(4, /* isDown= */ true));
@@ -42,16 +54,17 @@ class BrokenLinkDrainTest {
     assertThat(cluster.getServerEventCount("move_learner_removals")).isZero();
   }
 
-  /** Drains node 3 into node 4, which nodes 1 and 2 do not reach. */
-  private List<Partition> startBlockedDrain() {
+  private SimulatedNode addTarget() {
     SimulatedNode target = cluster.addNode("zone4", 1);
     cluster.waitUntil("the join", target::isRecovered);
-    List<Partition> partitions =
-        cluster.getNodes().subList(0, 2).stream().map(node -> blockLink(node, target)).toList();
+    return target;
+  }
+
+  /** Drains node 3 into node 4, which must not be able to catch up. */
+  private void startBlockedDrain() {
     sendRequest(new Request.SetNodeState(3, NodeState.DRAINING));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
     assertThat(cluster.getNodes().get(2).getReplicas()).isNotEmpty();
-    return partitions;
   }
 
   private void sendRequest(Request.MembershipRequest request) {

@@ -25,6 +25,7 @@ import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.Partition;
+import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.memory.InMemoryDirectory;
@@ -428,19 +429,44 @@ class MembershipTest {
     verifyAndChangeValue();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A node reports back if any other node reaches it",
-      withExceptions = AssertionError.class)
-  void rebuildsTheReplicasOfANodeThatNoOtherReplicaReaches() {
-    SimulatedNode unreachableNode = cluster.getNodes().getLast();
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void rebuildsTheReplicasOfANodeThatNoOtherReplicaReaches(int nodeId) {
+    SimulatedNode unreachableNode = cluster.getNodes().get(nodeId - 1);
     SimulatedNode target = addNode();
     cluster.getNetwork().blockInboundConnections(unreachableNode.getMachine(), target.getMachine());
     cluster.getNetwork().resetConnections(unreachableNode.getMachine());
 
     scheduler.advanceTime(REBUILD_DELAY.multipliedBy(6));
 
-    assertThat(getMap().listHostedShards(3)).isEmpty();
+    assertThat(getMap().listHostedShards(nodeId)).isEmpty();
+    assertThat(getMap().getNode(nodeId).isDown()).isTrue();
+
+    cluster
+        .getNetwork()
+        .blockInboundConnections(
+            unreachableNode.getMachine(), cluster.listMachines().toArray(Machine[]::new));
+    scheduler.advanceTime(Duration.ofSeconds(11));
+    assertThat(getMap().getNode(nodeId).isDown()).isFalse();
+  }
+
+  /** The source and the second target reach the first target, but will share no shard with it. */
+  @Test
+  void selectsAnotherTargetIfNoRemainingReplicaReachesTheFirst() {
+    SimulatedNode firstTarget = addNode();
+    SimulatedNode secondTarget = addNode();
+    SimulatedNode source = followers.getFirst();
+    cluster
+        .getNetwork()
+        .blockInboundConnections(
+            firstTarget.getMachine(), source.getMachine(), secondTarget.getMachine());
+    setNodeState(source, NodeState.DRAINING);
+    assertThat(getMap().listHostedShards(findNodeId(firstTarget))).isNotEmpty();
+
+    scheduler.advanceTime(REBUILD_DELAY.multipliedBy(6));
+
+    assertThat(source.getReplicas()).isEmpty();
+    assertThat(secondTarget.getReplicas()).hasSize(2);
   }
 
   @ParameterizedTest

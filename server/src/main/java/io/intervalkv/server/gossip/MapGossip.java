@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -43,6 +44,13 @@ public final class MapGossip {
   private final long intervalNanos;
   private final Consumer<ClusterMap> mapListener;
   private final Set<Integer> contactedNodeIds = new HashSet<>();
+
+  /**
+   * The nodes that share a shard with this one, before or after its move. A former peer stays in
+   * the set while it or this node is down.
+   */
+  private final Set<Integer> peerIds = new TreeSet<>();
+
   private ClusterMap map;
   private long lastAcceptNanos;
 
@@ -65,6 +73,7 @@ public final class MapGossip {
     this.intervalNanos = interval.toNanos();
     this.mapListener = mapListener;
     this.lastAcceptNanos = loop.getMonotonicNanos();
+    updatePeers();
   }
 
   public void start() {
@@ -78,6 +87,8 @@ public final class MapGossip {
     map = newMap;
     addresses.addAll(listSuccessors(newMap));
     addresses.forEach(this::startExchange);
+    updatePeers();
+    contactDownPeers();
   }
 
   /**
@@ -97,8 +108,8 @@ public final class MapGossip {
   }
 
   /**
-   * Returns whether this node has accepted an exchange recently, or has just started. Each new
-   * epoch makes up to three other nodes connect to it.
+   * Returns whether this node has accepted an exchange from a peer recently, or has just started.
+   * If no peer is up, any other node counts.
    */
   public boolean isReachable() {
     return loop.getMonotonicNanos() - lastAcceptNanos < REACHABILITY_INTERVAL_COUNT * intervalNanos;
@@ -107,12 +118,32 @@ public final class MapGossip {
   /** Serves a {@link Handshake.Purpose#GOSSIP} connection. */
   public ConnectionListener acceptConnection(int senderNodeId, Connection connection) {
     // A contact can be another name of this node.
-    if (senderNodeId != nodeId) {
+    if (senderNodeId != nodeId
+        && (peerIds.contains(senderNodeId) || peerIds.stream().allMatch(this::isNodeDown))) {
       lastAcceptNanos = loop.getMonotonicNanos();
     }
     Exchange exchange = new Exchange(false, () -> {});
     exchange.connection = connection;
     return exchange;
+  }
+
+  private void updatePeers() {
+    peerIds.removeIf(id -> !map.hasNode(id) || !(isNodeDown(id) || isNodeDown(nodeId)));
+    map.listHostedShards(nodeId).stream()
+        .flatMap(shard -> Stream.of(shard.replicas(), shard.listPlannedReplicas()))
+        .map(endpoints -> endpoints.stream().map(Endpoints::getNodeId).toList())
+        .filter(hostIds -> hostIds.contains(nodeId))
+        .forEach(peerIds::addAll);
+    peerIds.remove(nodeId);
+  }
+
+  /** Lets the peers that are down report back. */
+  private void contactDownPeers() {
+    contactUnresponsiveNodes(peerIds.stream().filter(this::isNodeDown).toList());
+  }
+
+  private boolean isNodeDown(int id) {
+    return map.getNode(id).isDown();
   }
 
   private List<NodeAddress> listSuccessors(ClusterMap ofMap) {
@@ -128,6 +159,7 @@ public final class MapGossip {
 
   private void exchangePeriodically() {
     loop.schedule(intervalNanos, this::exchangePeriodically);
+    contactDownPeers();
     NodeAddress localAddress = map.getNode(nodeId).address();
     List<NodeAddress> others =
         Stream.concat(map.getNodes().stream().map(NodeInfo::address), contacts.stream())
