@@ -16,5 +16,4 @@ after it. A move that only balances therefore still waits. A dead target causes 
 **Second version.** At first each replica transferred once per move. Another tester paused the new leader for 1 s; the former one won the election, and the drain waited again.
 That limit is gone (`BrokenLinkDrainTest`).
 
-**Open.** A node that drains or avoids leadership gets none for this purpose, because it would return it at once: it does not know which links its peers have.
-`finishesADrainWhoseTargetOnlyNodesThatShouldNotLeadReach` is expected to fail.
+A third version [asks the successor](move-target-reached-by-avoiding-node.md) whether it reaches the target.

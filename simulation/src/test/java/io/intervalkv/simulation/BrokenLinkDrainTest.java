@@ -10,6 +10,7 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Partition;
+import io.intervalkv.protocol.message.CounterNames;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,17 @@ class BrokenLinkDrainTest {
     cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
 
     assertThat(cluster.getNodes().get(2).getReplicas()).isEmpty();
+  }
+
+  @Test
+  void keepsItsLeadersWhileTheTargetIsDead() {
+    addTarget().cutPower();
+    startBlockedDrain();
+    long transferCount = cluster.getServerEventCount(CounterNames.LEADERSHIP_TRANSFERS);
+
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(15));
+
+    assertThat(cluster.getServerEventCount(CounterNames.LEADERSHIP_TRANSFERS)).isEqualTo(transferCount);
   }
 
   @Test

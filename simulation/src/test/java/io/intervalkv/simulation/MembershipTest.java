@@ -476,10 +476,6 @@ class MembershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Only the leader fills a target, and a node that avoids leadership gets none for that",
-      withExceptions = AssertionError.class)
   void finishesADrainWhoseTargetOnlyNodesThatShouldNotLeadReach() {
     SimulatedNode avoidingNode = cluster.addNode("zone4", 1);
     avoidingNode.kill();
@@ -490,6 +486,7 @@ class MembershipTest {
     PlacementConvergence.waitForConvergence(cluster);
 
     verifyDrainBesideBrokenLink(followers.getFirst());
+    assertThat(cluster.findLeader(1).orElseThrow()).isNotEqualTo(avoidingNode);
   }
 
   private void verifyDrainBesideBrokenLink(SimulatedNode source) {

@@ -175,13 +175,17 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
-  /** Reports that the sender could lead now. */
-  record TransferAck(int shardId, boolean isCacheWarm) implements ShardFrame {
+  /**
+   * Reports that the sender could lead now.
+   *
+   * @param isReady whether its cache is warm; during a drain or rebuild whose source does not lead, whether it reaches the target
+   */
+  record TransferAck(int shardId, boolean isReady) implements ShardFrame {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(7);
       writer.writeVarLong(shardId);
-      writer.writeBoolean(isCacheWarm);
+      writer.writeBoolean(isReady);
     }
   }
 

@@ -19,6 +19,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import io.intervalkv.server.peer.PeerFrame;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,7 +83,7 @@ final class LeadershipPolicy {
     view = healthMonitor.getView();
     long minMatchIndex = lastTickCommitIndex;
     lastTickCommitIndex = raft.getCommitIndex();
-    if (!isMoveTargetSilent(shard)) {
+    if (raft.getRole() != RaftRole.LEADER || !isMoveTargetSilent(shard)) {
       moveTargetDeadlineNanos = nowNanos + MOVE_TARGET_TIMEOUT_NANOS;
     }
 
@@ -108,7 +110,7 @@ final class LeadershipPolicy {
     if (selectedId == Endpoints.NONE || !isEligible(selectedId, nowNanos)) {
       transfers.cancelPreparation();
     } else if (transfers.advancePlannedTransfer(
-        selectedId, /* isWarmCacheRequired= */ true, nowNanos)) {
+        selectedId, /* isReadinessRequired= */ nowNanos < moveTargetDeadlineNanos || !hasLowerRank(selectedId), nowNanos)) {
       peers.getPeer(selectedId).getProbation().recordAttempt(nowNanos);
       environment.countEvent(CounterNames.LEADERSHIP_TRANSFERS);
       if (nowNanos >= moveTargetDeadlineNanos) {
@@ -119,27 +121,48 @@ final class LeadershipPolicy {
     }
   }
 
+  /** See {@link PeerFrame.TransferAck#isReady}. */
+  boolean isReadyToLead(ShardInfo shard, boolean isCacheWarm) {
+    ReplicaMove move = findDrainOrRebuild(shard);
+    return move == null || move.source() == raft.getLeaderId() ? isCacheWarm : !isMoveTargetSilent(shard);
+  }
+
   /** A move that only balances should wait: it would put a broken link between two replicas. */
-  private boolean isMoveTargetSilent(ShardInfo shard) {
+  private @Nullable ReplicaMove findDrainOrRebuild(ShardInfo shard) {
     ReplicaMove move = shard.move();
+    return move == null || move.isCancelled() || environment.getClusterMap().getHost(move.source()).isAvailable()
+        ? null
+        : move;
+  }
+
+  private boolean isMoveTargetSilent(ShardInfo shard) {
+    ReplicaMove move = findDrainOrRebuild(shard);
     return move != null
-        && !move.isCancelled()
-        && !environment.getClusterMap().getHost(move.source()).isAvailable()
-        && raft.getRole() == RaftRole.LEADER
         && move.target() != raft.getMemberId()
         && !peers.getPeer(move.target()).isResponsive();
   }
 
-  /** Returns the first candidate after this replica, in cyclic order, that has no higher rank. */
-  private int findNextCandidate(ShardInfo shard, List<Integer> candidateIds) {
-    List<Integer> replicaIds = new ArrayList<>(shard.replicas().stream().sorted().toList());
-    Collections.rotate(replicaIds, -replicaIds.indexOf(raft.getMemberId()));
-    return replicaIds.stream()
-        .skip(1)
-        .filter(candidateIds::contains)
-        .filter(id -> getLeaderRank(id) <= getLeaderRank(raft.getMemberId()))
-        .findFirst()
-        .orElse(Endpoints.NONE);
+  /**
+   * Returns a candidate with a lower rank, or else each one in turn. The source of the move is
+   * excluded: a target that only it reaches would be no usable replica.
+   */
+  private int findNextCandidate(ShardInfo shard, List<Integer> candidateIds, long nowNanos) {
+    List<Integer> successorIds =
+        candidateIds.stream()
+            .filter(id -> id != raft.getMemberId() && shard.listPlannedReplicas().contains(id))
+            .sorted(Comparator.comparingInt(this::getLeaderRank))
+            .toList();
+    if (successorIds.isEmpty()) {
+      return Endpoints.NONE;
+    }
+    long intervalCount = (nowNanos - moveTargetDeadlineNanos) / settings.decisionInterval().toNanos();
+    return hasLowerRank(successorIds.getFirst())
+        ? successorIds.getFirst()
+        : successorIds.get(Math.floorMod(intervalCount, successorIds.size()));
+  }
+
+  private boolean hasLowerRank(int memberId) {
+    return getLeaderRank(memberId) < getLeaderRank(raft.getMemberId());
   }
 
   private int selectSuccessor(ShardInfo shard, long nowNanos) {
@@ -159,7 +182,7 @@ final class LeadershipPolicy {
     }
     // Only the leader fills the target of a move.
     if (nowNanos >= moveTargetDeadlineNanos) {
-      return findNextCandidate(shard, candidateIds);
+      return findNextCandidate(shard, candidateIds, nowNanos);
     }
     // A new leader would start the copy of a replica again.
     boolean isCopying = isSendingSnapshot || shard.move() != null;
@@ -238,7 +261,7 @@ final class LeadershipPolicy {
   private void transferUrgently(ShardInfo shard, int successorId, long nowNanos) {
     boolean isStopping = loopHealth.isDraining();
     if (isStopping
-        ? transfers.advancePlannedTransfer(successorId, /* isWarmCacheRequired= */ false, nowNanos)
+        ? transfers.advancePlannedTransfer(successorId, /* isReadinessRequired= */ false, nowNanos)
         : transfers.startImmediateTransfer(successorId)) {
       urgentTransferCount++;
       urgentRetry.recordFailure(nowNanos);

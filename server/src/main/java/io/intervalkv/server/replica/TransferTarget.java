@@ -9,6 +9,7 @@ import io.intervalkv.server.statemachine.LeaderState;
 import io.intervalkv.server.statemachine.StateMachine;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one replica ready to lead, and receives what a {@link TransferSource} sends. */
@@ -61,7 +62,7 @@ final class TransferTarget {
   }
 
   void handleNotice(
-      Peer sender, PeerFrame.TransferNotice notice, StateMachine stateMachine, long nowNanos) {
+      Peer sender, PeerFrame.TransferNotice notice, StateMachine stateMachine, BooleanSupplier isReady, long nowNanos) {
     if (sender.getEndpoint() != raft.getLeaderId() || !raft.isStateMachineUsable()) {
       return;
     }
@@ -70,7 +71,7 @@ final class TransferTarget {
     stateMachine.setStandby(true);
     stateMachine.prefetchRows(notice.keys());
     if (raft.getAppliedIndex() >= notice.minAppliedIndex()) {
-      sender.sendFrame(new PeerFrame.TransferAck(notice.shardId(), stateMachine.isCacheWarm()));
+      sender.sendFrame(new PeerFrame.TransferAck(notice.shardId(), isReady.getAsBoolean()));
     }
   }
 
