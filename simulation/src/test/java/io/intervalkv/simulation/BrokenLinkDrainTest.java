@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Partition;
-import io.intervalkv.protocol.message.CounterNames;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,8 @@ class BrokenLinkDrainTest {
 
     cluster.getScheduler().advanceTime(Duration.ofSeconds(15));
 
-    assertThat(cluster.getServerEventCount(CounterNames.LEADERSHIP_TRANSFERS)).isEqualTo(transferCount);
+    assertThat(cluster.getServerEventCount(CounterNames.LEADERSHIP_TRANSFERS))
+        .isEqualTo(transferCount);
   }
 
   @Test

@@ -25,7 +25,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Where the leaders of nodes on separate machines go, with default settings. Times are simulated.
@@ -144,9 +143,6 @@ class LeadershipPolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "After an idle start, each shard makes one needless planned transfer",
-      withExceptions = AssertionError.class)
   void keepsSettledLeadersOnEquallySlowDisks() {
     for (int seed = 1; seed <= 6; seed++) {
       startLoad(OverloadTest.startSettledCluster(seed, CONFIGURATION.withSize(3, 3)), 30);

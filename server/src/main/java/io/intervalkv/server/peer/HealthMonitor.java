@@ -29,6 +29,10 @@ public final class HealthMonitor {
   private final AtomicBoolean isProbing = new AtomicBoolean();
   private final Map<Integer, LoopSample> samplesByEndpoint = new TreeMap<>();
   private final Map<Integer, NodeHealth> healthByNodeId = new HashMap<>();
+
+  /** The health of this node at the previous sample of each loop. */
+  private final Map<Integer, NodeHealth> previousHealthByEndpoint = new HashMap<>();
+
   private long nextViewNanos = Long.MIN_VALUE;
 
   /** Only the callback of the one running probe writes it. */
@@ -81,7 +85,15 @@ public final class HealthMonitor {
         healthByNodeId.put(Endpoints.getNodeId(peer.getEndpoint()), peer.getNodeHealth());
       }
     }
-    healthByNodeId.put(Endpoints.getNodeId(endpoint), localHealth);
+    // The health of a peer is up to one window old. If all nodes slow down together, only the
+    // latest
+    // local value would make each one appear the slowest to itself.
+    NodeHealth previousHealth = previousHealthByEndpoint.put(endpoint, localHealth);
+    healthByNodeId.put(
+        Endpoints.getNodeId(endpoint),
+        previousHealth != null && previousHealth.getDelayMicros() < localHealth.getDelayMicros()
+            ? previousHealth
+            : localHealth);
     if (nowNanos >= nextViewNanos) {
       nextViewNanos = nowNanos + settings.leadership().decisionInterval().toNanos();
       view = new View(view.number + 1, Map.copyOf(healthByNodeId));

@@ -178,7 +178,8 @@ public sealed interface PeerFrame extends Encodable {
   /**
    * Reports that the sender could lead now.
    *
-   * @param isReady whether its cache is warm; during a drain or rebuild whose source does not lead, whether it reaches the target
+   * @param isReady whether its cache is warm; during a drain or rebuild whose source does not lead,
+   *     whether it reaches the target
    */
   record TransferAck(int shardId, boolean isReady) implements ShardFrame {
     @Override

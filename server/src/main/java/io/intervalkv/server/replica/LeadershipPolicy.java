@@ -12,6 +12,7 @@ import io.intervalkv.server.peer.HealthMonitor;
 import io.intervalkv.server.peer.LoopHealth;
 import io.intervalkv.server.peer.NodeHealth;
 import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.Probation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import io.intervalkv.server.peer.PeerFrame;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,7 +110,9 @@ final class LeadershipPolicy {
     if (selectedId == Endpoints.NONE || !isEligible(selectedId, nowNanos)) {
       transfers.cancelPreparation();
     } else if (transfers.advancePlannedTransfer(
-        selectedId, /* isReadinessRequired= */ nowNanos < moveTargetDeadlineNanos || !hasLowerRank(selectedId), nowNanos)) {
+        selectedId,
+        /* isReadinessRequired= */ nowNanos < moveTargetDeadlineNanos || !hasLowerRank(selectedId),
+        nowNanos)) {
       peers.getPeer(selectedId).getProbation().recordAttempt(nowNanos);
       environment.countEvent(CounterNames.LEADERSHIP_TRANSFERS);
       if (nowNanos >= moveTargetDeadlineNanos) {
@@ -124,13 +126,17 @@ final class LeadershipPolicy {
   /** See {@link PeerFrame.TransferAck#isReady}. */
   boolean isReadyToLead(ShardInfo shard, boolean isCacheWarm) {
     ReplicaMove move = findDrainOrRebuild(shard);
-    return move == null || move.source() == raft.getLeaderId() ? isCacheWarm : !isMoveTargetSilent(shard);
+    return (move == null || move.source() == raft.getLeaderId())
+        ? isCacheWarm
+        : !isMoveTargetSilent(shard);
   }
 
   /** A move that only balances should wait: it would put a broken link between two replicas. */
   private @Nullable ReplicaMove findDrainOrRebuild(ShardInfo shard) {
     ReplicaMove move = shard.move();
-    return move == null || move.isCancelled() || environment.getClusterMap().getHost(move.source()).isAvailable()
+    return (move == null
+            || move.isCancelled()
+            || environment.getClusterMap().getHost(move.source()).isAvailable())
         ? null
         : move;
   }
@@ -155,7 +161,8 @@ final class LeadershipPolicy {
     if (successorIds.isEmpty()) {
       return Endpoints.NONE;
     }
-    long intervalCount = (nowNanos - moveTargetDeadlineNanos) / settings.decisionInterval().toNanos();
+    long intervalCount =
+        (nowNanos - moveTargetDeadlineNanos) / settings.decisionInterval().toNanos();
     return hasLowerRank(successorIds.getFirst())
         ? successorIds.getFirst()
         : successorIds.get(Math.floorMod(intervalCount, successorIds.size()));

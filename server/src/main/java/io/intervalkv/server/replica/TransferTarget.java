@@ -62,7 +62,11 @@ final class TransferTarget {
   }
 
   void handleNotice(
-      Peer sender, PeerFrame.TransferNotice notice, StateMachine stateMachine, BooleanSupplier isReady, long nowNanos) {
+      Peer sender,
+      PeerFrame.TransferNotice notice,
+      StateMachine stateMachine,
+      BooleanSupplier isReady,
+      long nowNanos) {
     if (sender.getEndpoint() != raft.getLeaderId() || !raft.isStateMachineUsable()) {
       return;
     }
