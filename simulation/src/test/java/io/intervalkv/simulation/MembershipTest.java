@@ -365,6 +365,21 @@ class MembershipTest {
     assertThat(cluster.getServerEventCount("move_cancel_reports")).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finishesADrainIntoATargetWithASlowDisk(boolean areAllDisksSlow) {
+    SimulatedNode target = addNode();
+    setNodeState(followers.getFirst(), NodeState.DRAINING);
+    scheduler.disableLatencyOutliers();
+    for (SimulatedNode node : areAllDisksSlow ? cluster.getNodes() : List.of(target)) {
+      node.getMachine().setDiskLatencyNanos(Duration.ofMillis(700).toNanos());
+    }
+
+    scheduler.advanceTime(Duration.ofMinutes(2));
+
+    assertThat(followers.getFirst().getReplicas()).isEmpty();
+  }
+
   @Test
   void movesNoReplicaFromTheLogToATargetWithoutSpace() {
     SimulatedNode target = addNode();

@@ -37,6 +37,8 @@ final class ReplicaMover {
 
   /**
    * The target has caught up once it acknowledges a new entry within this many election timeouts.
+   * Each late acknowledgement adds as many, so the limit overtakes the constant delay of a slow
+   * disk, but not a lag that grows by a factor per marker.
    */
   private static final int MARKER_TIMEOUT_COUNT = 4;
 
@@ -53,6 +55,7 @@ final class ReplicaMover {
   private long markerIndex;
 
   private long markerDeadlineNanos;
+  private long lateMarkerCount;
   private long nextTransferNanos = Long.MIN_VALUE;
   private int transferCount;
 
@@ -128,7 +131,7 @@ final class ReplicaMover {
             move.isCancelled() ? "move_late_cancel_reports" : "move_completion_reports");
       }
     } else if (membership.generation() < shard.generation()) {
-      markerIndex = 0;
+      restartObservation();
       if (move.isCancelled()) {
         changeMembership(
             membership.withLearners(List.of(), shard.generation()), "move_learner_removals");
@@ -164,18 +167,22 @@ final class ReplicaMover {
       if (isTimely) {
         changeMembership(
             membership.startReplacement(move.source(), move.target()), "move_joint_entries");
+      } else {
+        lateMarkerCount++;
       }
     } else if (markerIndex == 0) {
       markerIndex = Math.max(0, raft.changeMembership(membership));
       markerDeadlineNanos =
           nowNanos
-              + MARKER_TIMEOUT_COUNT
+              + (lateMarkerCount + 1)
+                  * MARKER_TIMEOUT_COUNT
                   * peers.getPeer(move.target()).getDetector().getElectionTimeoutNanos();
     }
   }
 
-  /** Discards the marker of an earlier term. */
+  /** Discards the markers of an earlier term or move. */
   void restartObservation() {
+    lateMarkerCount = 0;
     markerIndex = 0;
   }
 
