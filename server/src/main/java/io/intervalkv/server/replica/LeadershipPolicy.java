@@ -34,6 +34,9 @@ final class LeadershipPolicy {
   /** Outlasts the first connection to the target of a move. */
   private static final long MOVE_TARGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A slow follower can need this long to store the first entry of a term. */
+  private static final long TERM_START_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final ReplicaEnvironment environment;
   private final RaftReplica raft;
   private final MemberPeers peers;
@@ -55,6 +58,7 @@ final class LeadershipPolicy {
   private int selectedId = Endpoints.NONE;
   private long lastTickCommitIndex;
   private int urgentTransferCount;
+  private long termStartDeadlineNanos = Long.MIN_VALUE;
   private long moveTargetDeadlineNanos = Long.MAX_VALUE;
 
   LeadershipPolicy(
@@ -83,6 +87,9 @@ final class LeadershipPolicy {
     view = healthMonitor.getView();
     long minMatchIndex = lastTickCommitIndex;
     lastTickCommitIndex = raft.getCommitIndex();
+    if (raft.getRole() != RaftRole.LEADER) {
+      termStartDeadlineNanos = nowNanos + TERM_START_NANOS;
+    }
     if (raft.getRole() != RaftRole.LEADER || !isMoveTargetSilent(shard)) {
       moveTargetDeadlineNanos = nowNanos + MOVE_TARGET_TIMEOUT_NANOS;
     }
@@ -90,7 +97,7 @@ final class LeadershipPolicy {
     if (raft.getRole() == RaftRole.LEADER
         && loopHealth.isMuchSlower(0)
         && urgentRetry.hasEnded(nowNanos)) {
-      int candidateId = findUrgentSuccessor(successionOffset, minMatchIndex);
+      int candidateId = findUrgentSuccessor(successionOffset, minMatchIndex, nowNanos);
       // One slow sync of the target must not restart its preparation.
       int urgentId =
           loopHealth.isDraining() ? transfers.selectTarget(candidateId, nowNanos) : candidateId;
@@ -227,10 +234,10 @@ final class LeadershipPolicy {
   }
 
   /** The shard is blocked until the successor has caught up, so that one must not lag. */
-  private int findUrgentSuccessor(int successionOffset, long minMatchIndex) {
+  private int findUrgentSuccessor(int successionOffset, long minMatchIndex, long nowNanos) {
     List<FollowerStatus> followers = new ArrayList<>(raft.getFollowerStatuses());
     Collections.rotate(followers, -successionOffset - urgentTransferCount);
-    int maxRank = findMaxSuccessorRank(followers);
+    int maxRank = findMaxSuccessorRank(followers, nowNanos);
     return followers.stream()
         .filter(follower -> follower.matchIndex() >= minMatchIndex)
         .map(follower -> peers.getPeer(follower.memberId()))
@@ -250,12 +257,13 @@ final class LeadershipPolicy {
    * A follower that is only slow can still lead, so it excludes those that drain or avoid
    * leadership. A leader with a stalled disk accepts any successor.
    */
-  private int findMaxSuccessorRank(List<FollowerStatus> followers) {
+  private int findMaxSuccessorRank(List<FollowerStatus> followers, long nowNanos) {
     return loopHealth.isDiskStalled()
         ? Integer.MAX_VALUE
         : followers.stream()
             .mapToInt(FollowerStatus::memberId)
-            .filter(id -> peers.getPeer(id).isResponsive() && raft.canTransferLeadership(id))
+            .filter(id -> peers.getPeer(id).isResponsive())
+            .filter(id -> nowNanos < termStartDeadlineNanos || raft.canTransferLeadership(id))
             .map(this::getLeaderRank)
             .min()
             .orElse(Integer.MAX_VALUE);
