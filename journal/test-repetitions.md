@@ -25,3 +25,20 @@ The builds were `68f60056` and then `04237ad8`, with the changes to two tests be
 | `NodeServerTest` | 3 | 100, and 60 of the method alone | [An obsolete segment](log-test-damaged-obsolete-segment.md) |
 
 The long classes of `cli` and `tools` ran only a few times, which says little about rare failures.
+
+## Second pass
+
+The build was `d943f1e7`, with the stricter `NodeServerTest` and `StateDirectoryTest`. For an hour, 5 to 12 JVMs shared 4 cores, shortest class first.
+A class repeated in one JVM, unless it has a static cluster. After 13 minutes, new JVMs used only the C1 compiler. A text search selected the classes,
+so some of the short ones have no threads. 7 long deterministic ones were left out.
+
+| Runs of each class | Classes | Failed runs |
+|---|---|---|
+| 20 | 89 | 0 |
+| Fewer | `ProxyCommandTest` (14), `ExitCodeTest` (12), `TlsCommandsTest` (10), `BenchWorkloadsTest` (11), `NodeCommandTest` (9) | 0 |
+| None | `BackupUnderLoadTest`, `ServerCommandTest`, `GatewayCommandTest`, `EnvironmentFaultTest`, `LocalFaultTest`, `BlockingApiTest`, `VerificationRunTest`, `BenchCommandTest`, `RocksDbLimitsTest`, `ClientCommandsTest`, `DiskFaultProcessTest`, `ClusterCommandTest`, `ReleasedFilesTest`, `TransferCommandsTest`, `ThreeNodeClusterTest` | |
+
+The table omits three earlier runs of `GatewayLimitsTest` at a lowered priority, where the class took 17 times its usual time. In all three, the largest
+transaction did not commit. A fourth such run printed the reason: its default timeout of 10 s had expired. That test usually takes 1.6 s, and keeps its timeout.
+Its 20 counted runs had normal priority and fewer JVMs beside them, while most other classes kept the lowered one.
+The table also omits the first repetitions of `InterruptionTest`, which failed because one JVM reused its closed static cluster.
