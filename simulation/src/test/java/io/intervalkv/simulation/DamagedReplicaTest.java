@@ -141,6 +141,21 @@ class DamagedReplicaTest {
   }
 
   @Test
+  void reportsNoCompleteScrubPassUntilTheStateIsRepaired() {
+    nodes.forEach(node -> node.getDisk().engines().getFirst().setMaxCopyShare(0.9));
+    nodes.forEach(node -> node.getDisk().engines().getFirst().corruptFilter());
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(90));
+    assertThat(cluster.getServerEventCount(CounterNames.DAMAGED_STORES)).isEqualTo(nodes.size());
+    assertThat(cluster.getServerEventCount(CounterNames.SCRUBBED_BYTES)).as("logs").isPositive();
+    assertThat(cluster.getServerEventCount(CounterNames.SCRUB_COMPLETION_MICROS)).isZero();
+
+    nodes.getFirst().getDisk().engines().getFirst().setMaxCopyShare(1);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(90));
+
+    assertThat(cluster.getServerEventCount(CounterNames.SCRUB_COMPLETION_MICROS)).isPositive();
+  }
+
+  @Test
   void scrubProgressSurvivesARestart() {
     cluster.getScheduler().advanceTime(Duration.ofSeconds(25));
     long completionSum = cluster.getServerEventCount(CounterNames.SCRUB_COMPLETION_MICROS);

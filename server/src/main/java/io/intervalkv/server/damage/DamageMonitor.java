@@ -14,6 +14,7 @@ import io.intervalkv.storage.state.StateStore;
 import io.intervalkv.storage.state.StoreRewrite;
 import io.intervalkv.storage.wal.WriteAheadLog;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -91,7 +92,7 @@ public final class DamageMonitor {
             loop,
             record,
             this::scrubState,
-            storage.log.getScrubber()::scrubFile,
+            this::scrubLog,
             NODE_SCRUB_BYTES_PER_SECOND / map.getNode(nodeId).loopCount());
     nextCheckNanos = loop.getMonotonicNanos() + CHECK_INTERVAL_NANOS;
     detectionCount = hasLostLog || storage.log.getScrubber().hasDamagedSegment() ? 1 : 0;
@@ -206,10 +207,14 @@ public final class DamageMonitor {
         });
   }
 
-  private void scrubState(ScrubPosition position, Consumer<ScrubStep> callback) {
+  private void scrubLog(ScrubPosition position, Consumer<Optional<ScrubStep>> callback) {
+    storage.log.getScrubber().scrubFile(position, step -> callback.accept(Optional.of(step)));
+  }
+
+  private void scrubState(ScrubPosition position, Consumer<Optional<ScrubStep>> callback) {
     if (rewrite.findDamage() != null) {
       // The rewrite reads all entries itself.
-      callback.accept(ScrubStep.END);
+      callback.accept(Optional.empty());
       return;
     }
     // The files of a new database have other numbers.
@@ -217,8 +222,8 @@ public final class DamageMonitor {
         scrubbedRewriteCount < rewrite.getRewriteCount() ? ScrubPosition.START : position;
     scrubbedRewriteCount = rewrite.getRewriteCount();
     submitCheck(
-        () -> storage.engine.scrubFile(startPosition),
-        ScrubStep.END,
+        () -> Optional.of(storage.engine.scrubFile(startPosition)),
+        Optional.empty(),
         this::handleScrubError,
         callback);
   }

@@ -9,7 +9,7 @@ import io.intervalkv.storage.file.ScrubStep;
 /**
  * Where the scrub of a loop continues. A pass covers the state, and then the log.
  *
- * @param completionMicros the wall clock at the end of the last pass, or 0
+ * @param completionMicros the wall clock at the end of the last pass that covered all files, or 0
  */
 record ScrubProgress(boolean isInLog, ScrubPosition position, long completionMicros)
     implements Encodable {
@@ -20,6 +20,10 @@ record ScrubProgress(boolean isInLog, ScrubPosition position, long completionMic
     return nextPosition != null
         ? new ScrubProgress(isInLog, nextPosition, completionMicros)
         : new ScrubProgress(!isInLog, ScrubPosition.START, isInLog ? nowMicros : completionMicros);
+  }
+
+  ScrubProgress restartPass() {
+    return new ScrubProgress(false, ScrubPosition.START, completionMicros);
   }
 
   @Override

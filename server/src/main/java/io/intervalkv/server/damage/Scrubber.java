@@ -3,6 +3,7 @@ package io.intervalkv.server.damage;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -14,7 +15,8 @@ final class Scrubber {
 
   /** The state or the log. It handles the damage that it finds. */
   interface Target {
-    void scrubFile(ScrubPosition position, Consumer<ScrubStep> callback);
+    /** Passes an empty result to {@code callback} if damage ends the pass over this target. */
+    void scrubFile(ScrubPosition position, Consumer<Optional<ScrubStep>> callback);
   }
 
   private final EventLoop loop;
@@ -22,6 +24,11 @@ final class Scrubber {
   private final Target state;
   private final Target log;
   private final long bytesPerSecond;
+
+  private ScrubProgress progress;
+
+  /** The record gets no progress of such a pass, so a restart does not complete it either. */
+  private boolean hasPassSkippedFiles;
 
   private long nextSaveNanos;
   private long verifiedBytes;
@@ -32,6 +39,7 @@ final class Scrubber {
     this.state = state;
     this.log = log;
     this.bytesPerSecond = bytesPerSecond;
+    progress = record.scrubProgress;
     nextSaveNanos = loop.getMonotonicNanos() + SAVE_INTERVAL_NANOS;
     loop.schedule(START_DELAY_NANOS, this::startStep);
   }
@@ -41,15 +49,20 @@ final class Scrubber {
   }
 
   private void startStep() {
-    ScrubProgress progress = record.scrubProgress;
     (progress.isInLog() ? log : state).scrubFile(progress.position(), this::finishStep);
   }
 
-  private void finishStep(ScrubStep step) {
-
+  private void finishStep(Optional<ScrubStep> result) {
+    ScrubStep step = result.orElse(ScrubStep.END);
     verifiedBytes += step.verifiedBytes();
-    boolean isPassComplete = record.scrubProgress.isInLog() && step.nextPosition() == null;
-    record.scrubProgress = record.scrubProgress.advanceBy(step, loop.getWallClockMicros());
+    boolean isPassComplete = progress.isInLog() && step.nextPosition() == null;
+    progress = progress.advanceBy(step, loop.getWallClockMicros());
+    hasPassSkippedFiles |= result.isEmpty();
+    record.scrubProgress = hasPassSkippedFiles ? record.scrubProgress.restartPass() : progress;
+    if (isPassComplete) {
+      progress = record.scrubProgress;
+      hasPassSkippedFiles = false;
+    }
     long nowNanos = loop.getMonotonicNanos();
     loop.schedule(
         isPassComplete
