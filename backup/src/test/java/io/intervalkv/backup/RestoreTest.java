@@ -1,14 +1,17 @@
 package io.intervalkv.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.ResultCodec;
+import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.Value;
@@ -213,6 +216,73 @@ class RestoreTest extends ClusterFixture {
     // The first page, of at most 1,000 rows, has no delay.
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThanOrEqualTo(Duration.ofMillis(ROWS.size() - 1000));
+  }
+
+  /** On an almost full disk, a pin lasts 3 s. */
+  @Test
+  void finishesAbandonmentAlthoughEachPinEndsEarly() throws Exception {
+    restoreWithoutUnlocking();
+    AtomicInteger pinCount = new AtomicInteger();
+
+    Restore.abandonRestore(limitPagesPerPin(1, pinCount::incrementAndGet), STARTING);
+
+    assertThat(pinCount).hasValueGreaterThan(2);
+    assertThat(readCounters()).isEmpty();
+  }
+
+  @Test
+  void endsAbandonmentIfNoPinServesAPage() {
+    restoreWithoutUnlocking();
+    Database session = limitPagesPerPin(0, () -> {});
+
+    assertThatThrownBy(() -> Restore.abandonRestore(session, TestData.createSettings(_ -> {})))
+        .hasMessageContainingAll("the pin has ended", "--abandon");
+  }
+
+  @Test
+  void deletesNoRowsOfApplicationsWithALaterPin() {
+    restoreWithoutUnlocking();
+    AtomicInteger pinCount = new AtomicInteger();
+    Database session =
+        limitPagesPerPin(
+            0,
+            () -> {
+              if (pinCount.incrementAndGet() == 2) {
+                try (Database otherSession = cluster.connect()) {
+                  assertThatCode(() -> Restore.abandonRestore(otherSession, STARTING))
+                      .doesNotThrowAnyException();
+                  writeCounters(otherSession, ROWS);
+                }
+              }
+            });
+
+    assertThatThrownBy(() -> Restore.abandonRestore(session, STARTING))
+        .hasMessageContaining("another process");
+
+    assertThat(readCounters()).isEqualTo(ROWS);
+  }
+
+  /** Returns a session that runs {@code pinHook} before it creates a pin. */
+  private Database limitPagesPerPin(int maxPageCount, Runnable pinHook) {
+    return createProxy(
+        Database.class,
+        (method, arguments) -> {
+          if (!method.getName().equals("pinSnapshot")) {
+            return method.invoke(database, arguments);
+          }
+          pinHook.run();
+          Object snapshot = method.invoke(database, arguments);
+          AtomicInteger pageCount = new AtomicInteger();
+          return createProxy(
+              PinnedSnapshot.class,
+              (snapshotMethod, snapshotArguments) -> {
+                if (snapshotMethod.getName().equals("readPage")
+                    && pageCount.incrementAndGet() > maxPageCount) {
+                  throw new SnapshotTooOldException("the pin has ended");
+                }
+                return snapshotMethod.invoke(snapshot, snapshotArguments);
+              });
+        });
   }
 
   private void restoreWithoutUnlocking() {
