@@ -237,6 +237,25 @@ tests:
           - exp_labels: {job: intervalkv, severity: critical}
             exp_annotations:
               summary: "At the present write rate the disk is almost full. Run 'intervalkv pins list'."
+  # A node that a full disk has stopped reports no reserve, and node "b" has never run.
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_disk_free_bytes{job="intervalkv", instance="a"}', values: 500000000x60}
+      - {series: 'intervalkv_disk_reserve_bytes{job="intervalkv", instance="a"}', values: 2000000000 stale}
+      - {series: 'intervalkv_disk_free_bytes{job="intervalkv", instance="b"}', values: 0x60}
+      - {series: 'intervalkv_node_healthy{job="intervalkv", instance="b"}', values: 0x60}
+      - {series: 'intervalkv_disk_free_bytes{job="intervalkv", instance="c"}', values: 500000000x60}
+      - {series: 'intervalkv_node_healthy{job="intervalkv", instance="c"}', values: 0x60}
+    alert_rule_test:
+      - alertname: IntervalKvDiskReserveNear
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, instance: a, severity: critical}
+            exp_annotations:
+              summary: "At the present write rate the disk is almost full. Run 'intervalkv pins list'."
+          - exp_labels: {job: intervalkv, instance: b, severity: critical}
+            exp_annotations:
+              summary: "At the present write rate the disk is almost full. Run 'intervalkv pins list'."
   - interval: 1m
     input_series:
       - {series: 'intervalkv_max_pin_age_seconds{job="intervalkv"}', values: 3330+60x9}

@@ -55,7 +55,10 @@ groups:
         annotations:
           summary: "Less than 15% of the data disk is free. The node stops when it is full."
       - alert: IntervalKvDiskReserveNear
-        expr: intervalkv_disk_free_bytes < 2 * intervalkv_disk_reserve_bytes
+        # A node that a full disk has stopped reports no reserve, which is usually 128 MiB or more.
+        expr: |
+          intervalkv_disk_free_bytes < 2 * last_over_time(intervalkv_disk_reserve_bytes[1d])
+            or (intervalkv_disk_free_bytes < 2 * 128 * 2^20 and intervalkv_node_healthy == 0)
         labels: {severity: critical}
         annotations:
           summary: "At the present write rate the disk is almost full. Run 'intervalkv pins list'."
