@@ -12,4 +12,4 @@
 
 **Cost.** On such a disk, a required copy starts up to two reads of the database later.
 
-**Limit.** A running copy is not abandoned when space runs out (`StoreRewriteTest.writesNoFurtherEntriesOfACopyToAFullDisk`). The node then deletes it and restarts.
+**Limit.** A required copy could still [fill the disk](repair-copy-ignored-free-space.md).

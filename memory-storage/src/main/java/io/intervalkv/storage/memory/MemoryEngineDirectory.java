@@ -33,6 +33,16 @@ public final class MemoryEngineDirectory implements EngineDirectory {
   }
 
   @Override
+  public boolean hasSpaceToContinueCopy() {
+    return engine.getMaxCopyShare() > 0;
+  }
+
+  @Override
+  public void abortReplacement() {
+    replacement = new MemoryEngine();
+  }
+
+  @Override
   public StorageEngine commitReplacement() {
     engine.takeContent(replacement);
     return engine;

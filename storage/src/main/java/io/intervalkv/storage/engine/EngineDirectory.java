@@ -27,6 +27,12 @@ public interface EngineDirectory {
   /** Returns whether the disk has space for {@code share} times the current engine's files. */
   boolean hasSpaceForCopy(double share);
 
+  /** Returns whether a flush of both engines would leave space for the log and for one batch. */
+  boolean hasSpaceToContinueCopy();
+
+  /** Closes and deletes the replacement, and resumes the current engine's background work. */
+  void abortReplacement();
+
   /** Durably makes the flushed replacement the current engine, and returns that. */
   StorageEngine commitReplacement();
 

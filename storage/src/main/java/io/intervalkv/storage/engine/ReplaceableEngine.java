@@ -62,6 +62,19 @@ public final class ReplaceableEngine implements StorageEngine {
     return directory.hasSpaceForCopy(share);
   }
 
+  /** See {@link EngineDirectory#hasSpaceToContinueCopy}. */
+  public boolean hasSpaceToContinueCopy() {
+    return directory.hasSpaceToContinueCopy();
+  }
+
+  /** Deletes the replacement. The current engine has received every batch. */
+  public void abortReplacement() {
+    replacement = null;
+    withheldKeys.clear();
+    mirroredBytes = 0;
+    directory.abortReplacement();
+  }
+
   /** Returns the replacement, for the writes that the current engine must not get. */
   public StorageEngine getReplacement() {
     return Objects.requireNonNull(replacement);

@@ -143,6 +143,7 @@ final class ModelNode {
   SeededRuntime runtime;
   StateStore store;
   private StoreRewrite rewrite;
+  int maxBatchBytes = 100_000;
   int checkedReadCount;
   int preloadedRowCount;
   private final RandomGenerator random;
@@ -173,7 +174,7 @@ final class ModelNode {
             runtime,
             replaceable == null ? engine : replaceable,
             executors,
-            new StateStoreSettings(1, 1 + random.nextInt(100_000), 100_000, 1));
+            new StateStoreSettings(1, 1 + random.nextInt(maxBatchBytes), 100_000, 1));
     rewrite = new StoreRewrite(store, replaceable);
   }
 
@@ -186,6 +187,15 @@ final class ModelNode {
     } else {
       memory.corruptEntry(keySpace, keys.get(random.nextInt(keys.size())));
     }
+  }
+
+  void runStepsOnAFullDisk() {
+    MemoryEngine memory = (MemoryEngine) engine;
+    memory.setMaxCopyShare(0);
+    for (int stepCount = random.nextInt(3); stepCount > 0; stepCount--) {
+      runtime.runStep();
+    }
+    memory.setMaxCopyShare(Double.POSITIVE_INFINITY);
   }
 
   boolean hasDamage() {

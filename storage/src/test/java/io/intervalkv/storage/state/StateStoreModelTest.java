@@ -27,6 +27,7 @@ class StateStoreModelTest {
   private final Map<String, Long> checksumsByPosition = new HashMap<>();
   private RandomGenerator random;
   private boolean isDamageInjected;
+  private boolean isFullDiskInjected;
 
   static IntStream listSeeds() {
     return IntStream.range(0, 40);
@@ -47,6 +48,20 @@ class StateStoreModelTest {
     ModelNode node = createMemoryNode(models);
     runScenario(createMemoryNode(models), node);
     assertThat(((MemoryEngine) node.engine).isDamaged()).isFalse();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModelWhileRewritesAreAborted(int seed) {
+    List<ShardModel> models = createModels(seed);
+    isDamageInjected = true;
+    isFullDiskInjected = true;
+    ModelNode node = createMemoryNode(models);
+    // A copy is aborted only after more than one batch of concurrent writes.
+    node.maxBatchBytes = 500;
+    node.crashAndRestart();
+    runScenario(createMemoryNode(models), node);
+    assertThat(node.hasDamage()).isFalse();
   }
 
   /** The second node also shows that both engines produce the same chunks and checksums. */
@@ -98,6 +113,9 @@ class StateStoreModelTest {
         secondNode.corruptEngine();
       }
       secondNode.startRewriteIfRequired();
+      if (isFullDiskInjected) {
+        secondNode.runStepsOnAFullDisk();
+      }
       boolean isFirst = random.nextBoolean();
       runRandomAction(isFirst ? firstNode : secondNode, isFirst ? secondNode : firstNode);
     }

@@ -14,7 +14,6 @@ import io.intervalkv.storage.memory.MemoryEngine;
 import io.intervalkv.storage.memory.MemoryEngineDirectory;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreRewriteTest {
   private static final int BATCH_BYTES = 100;
@@ -55,17 +54,9 @@ class StoreRewriteTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A running copy does not check the free space",
-      withExceptions = AssertionError.class)
   void writesNoFurtherEntriesOfACopyToAFullDisk() {
     writeCommits();
-    disk.corruptFilter();
-    StoreRewrite rewrite = new StoreRewrite(store, engine);
-    rewrite.reportDamage(new CorruptStorageException(disk.toString(), "injected damage"));
-    rewrite.startIfRequired();
-    runtime.awaitCompletion(
-        callback -> store.getWriteScheduler().submitTask(0, () -> {}, callback));
+    StoreRewrite rewrite = startRewrite();
 
     disk.setMaxCopyShare(0);
     disk.setDiskSpace(new DiskSpace(0, 1 << 30));
@@ -74,6 +65,32 @@ class StoreRewriteTest {
     }
 
     assertThat(rewrite.getRewriteCount()).isZero();
+
+    disk.setMaxCopyShare(1);
+    runtime.runUntil(() -> rewrite.getRewriteCount() == 1);
+    assertThat(disk.listKeys(KeySpace.ROWS)).hasSize(commitCount);
+  }
+
+  @Test
+  void finishesTheCopyOfAnIdleStoreWithoutAMargin() {
+    writeCommits();
+    StoreRewrite rewrite = startRewrite();
+
+    disk.setMaxCopyShare(0);
+    runtime.runUntil(() -> rewrite.getRewriteCount() == 1);
+
+    assertThat(disk.listKeys(KeySpace.ROWS)).hasSize(commitCount);
+  }
+
+  /** Returns once the replacement exists. */
+  private StoreRewrite startRewrite() {
+    disk.corruptFilter();
+    StoreRewrite rewrite = new StoreRewrite(store, engine);
+    rewrite.reportDamage(new CorruptStorageException(disk.toString(), "injected damage"));
+    rewrite.startIfRequired();
+    runtime.awaitCompletion(
+        callback -> store.getWriteScheduler().submitTask(0, () -> {}, callback));
+    return rewrite;
   }
 
   @Test

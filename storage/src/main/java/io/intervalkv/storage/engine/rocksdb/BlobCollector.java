@@ -58,6 +58,7 @@ final class BlobCollector implements AutoCloseable {
   private volatile boolean hasNewDeletions = true;
 
   private volatile boolean isUrgent;
+  private volatile boolean isSuspended;
   private int checkCount;
   private int failedCheckCount;
 
@@ -100,7 +101,7 @@ final class BlobCollector implements AutoCloseable {
    * those ranges needs.
    */
   boolean isReclaimingRanges() {
-    return isSpaceShort && deletedRangeCount.get() > collectedRangeCount && !executor.isShutdown();
+    return isSpaceShort && deletedRangeCount.get() > collectedRangeCount && !isSuspended;
   }
 
   /** While {@code newValue} is true, each check looks for new deletions. */
@@ -109,6 +110,9 @@ final class BlobCollector implements AutoCloseable {
   }
 
   private void runCheck() {
+    if (isSuspended) {
+      return;
+    }
     try {
       if (isReclaimingRanges()) {
         collectRanges();
@@ -116,7 +120,7 @@ final class BlobCollector implements AutoCloseable {
       collectGarbage(isUrgent || ++checkCount % CHECK_COUNT_PER_KEY_COMPACTION == 0);
     } catch (RocksDBException | RuntimeException exception) {
       // BackgroundErrors handles the cause.
-      if (!executor.isShutdown()) {
+      if (!isSuspended) {
         LOGGER.warn("Cannot collect the blob files of {}: {}", engine, exception.toString());
       }
     }
@@ -228,16 +232,17 @@ final class BlobCollector implements AutoCloseable {
     return database.getLongProperty(columnFamily, "rocksdb." + name);
   }
 
-  /** Starts no further compaction. */
-  void stopChecks() {
-    executor.shutdown();
-    compactionOptions.setCanceled(true);
+  /** While {@code newValue} is true, the collector runs no compaction. */
+  void setSuspended(boolean newValue) {
+    isSuspended = newValue;
+    compactionOptions.setCanceled(newValue);
   }
 
   /** Ends all flushes and compactions of the database, and waits for the collector's thread. */
   @Override
   public void close() {
-    stopChecks();
+    executor.shutdown();
+    setSuspended(true);
     // That flag is not checked while the call waits behind a paced compaction, for up to a minute.
     database.cancelAllBackgroundWork(/* wait= */ false);
     executor.close();

@@ -61,12 +61,17 @@ final class CompactionGuard {
     return isPaused && !isStopped;
   }
 
-  /** Ends the compactions for good. */
+  /** Starts no compaction until {@link #resumeCompactions}. */
   synchronized void stopCompactions() throws RocksDBException {
     if (!isStopped) {
       isStopped = true;
       setAutoCompactionsDisabled(true);
     }
+  }
+
+  synchronized void resumeCompactions() throws RocksDBException {
+    isStopped = false;
+    setAutoCompactionsDisabled(isPaused);
   }
 
   /** Starts no compaction of {@code family}, in which one has met damage. */

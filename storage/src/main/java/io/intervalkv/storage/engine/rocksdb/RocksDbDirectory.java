@@ -28,6 +28,9 @@ public final class RocksDbDirectory implements EngineDirectory {
   private static final Pattern LATER_NAME = Pattern.compile(FIRST_NAME + "\\.([1-9][0-9]{0,8})");
   private static final String MARKER_SUFFIX = ".incomplete";
 
+  /** A log segment, and the writes between two steps of a copy. */
+  private static final long COPY_MARGIN_BYTES = CompactionGuard.MIN_FREE_BYTES + (16L << 20);
+
   private final Path path;
   private final RocksDbResources resources;
   private final StorageDirectory directory;
@@ -127,9 +130,28 @@ public final class RocksDbDirectory implements EngineDirectory {
   }
 
   @Override
+  public synchronized boolean hasSpaceToContinueCopy() {
+    return path.toFile().getUsableSpace()
+        >= COPY_MARGIN_BYTES
+            + Objects.requireNonNull(engine).getUnflushedBytes()
+            + Objects.requireNonNull(replacement).getUnflushedBytes();
+  }
+
+  @Override
+  public synchronized void abortReplacement() {
+    RocksDbEngine abortedEngine = Objects.requireNonNull(replacement);
+    replacement = null;
+    abortedEngine.close();
+    // The marker stays, because the deletion is not synced.
+    LocalDirectory.deleteTree(path.resolve(formatName(generation + 1)));
+    Objects.requireNonNull(engine).resumeCompactions();
+  }
+
+  @Override
   public synchronized StorageEngine commitReplacement() {
     advanceGeneration();
     engine = Objects.requireNonNull(replacement);
+    replacement = null;
     return engine;
   }
 

@@ -193,9 +193,13 @@ public final class RocksDbEngine implements StorageEngine {
    * Returns the free space that this database has after a flush. The databases of a process may
    * share one disk.
    */
-  long measureFreeShareBytes() throws RocksDBException {
+  long measureFreeShareBytes() {
     return usableBytes.getAsLong() / Math.max(1, resources.getDatabaseCount())
-        - database.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables");
+        - getUnflushedBytes();
+  }
+
+  long getUnflushedBytes() {
+    return sumProperty("rocksdb.cur-size-all-mem-tables");
   }
 
   /**
@@ -432,7 +436,7 @@ public final class RocksDbEngine implements StorageEngine {
 
   /** Also lifts the write stalls that wait for compactions. */
   void stopCompactions() {
-    blobCollector.stopChecks();
+    blobCollector.setSuspended(true);
     try {
       compactionGuard.stopCompactions();
     } catch (RocksDBException exception) {
@@ -440,10 +444,23 @@ public final class RocksDbEngine implements StorageEngine {
     }
   }
 
-  long getLiveFileBytes() {
+  /** Reverses {@link #stopCompactions}. */
+  void resumeCompactions() {
     try {
-      return database.getAggregatedLongProperty("rocksdb.live-sst-files-size")
-          + database.getAggregatedLongProperty("rocksdb.live-blob-file-size");
+      compactionGuard.resumeCompactions();
+    } catch (RocksDBException exception) {
+      throw translateException("change of options", exception);
+    }
+    blobCollector.setSuspended(false);
+  }
+
+  long getLiveFileBytes() {
+    return sumProperty("rocksdb.live-sst-files-size") + sumProperty("rocksdb.live-blob-file-size");
+  }
+
+  private long sumProperty(String name) {
+    try {
+      return database.getAggregatedLongProperty(name);
     } catch (RocksDBException exception) {
       throw translateException("property lookup", exception);
     }
