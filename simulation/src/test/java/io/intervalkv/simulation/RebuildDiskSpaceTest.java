@@ -92,6 +92,38 @@ class RebuildDiskSpaceTest {
     assertThat(countRows(otherTarget)).isEqualTo(128);
   }
 
+  /** An empty replica starts with the voters of the first map. */
+  @Test
+  void startsNoCopyOnAFoundingNodeWithoutSpace() {
+    cluster.getScheduler().advanceTime(REBUILD_DURATION);
+    SimulatedNode founder = cluster.getNodes().getFirst();
+    founder.wipeDisk();
+    setFreeBytes(founder, LOW_FREE_BYTES);
+    founder.start();
+    cluster.getScheduler().advanceTime(REBUILD_DURATION);
+    target.cutPower();
+
+    cluster.getScheduler().advanceTime(REBUILD_DURATION);
+    assertThat(countRows(founder)).isZero();
+
+    setFreeBytes(founder, DISK_BYTES);
+    cluster.getScheduler().advanceTime(REBUILD_DURATION.multipliedBy(2));
+    assertThat(countRows(founder)).isEqualTo(128);
+  }
+
+  @Test
+  void restoresAnEmptiedVoterThatIsNoFounderBelowTheLimitOfMoves() {
+    cluster.getScheduler().advanceTime(REBUILD_DURATION);
+    assertThat(countTargetRows()).isEqualTo(128);
+    target.wipeDisk();
+    setFreeBytes(LOW_FREE_BYTES);
+    target.start();
+
+    cluster.getScheduler().advanceTime(REBUILD_DURATION);
+
+    assertThat(countTargetRows()).isEqualTo(128);
+  }
+
   @Test
   @ExpectedToFail(
       value = "The snapshot of a voter ignores the free space",
@@ -122,8 +154,11 @@ class RebuildDiskSpaceTest {
   }
 
   private void setFreeBytes(long freeBytes) {
-    target
-        .getDisk()
+    setFreeBytes(target, freeBytes);
+  }
+
+  private static void setFreeBytes(SimulatedNode node, long freeBytes) {
+    node.getDisk()
         .engines()
         .forEach(engine -> engine.setDiskSpace(new DiskSpace(freeBytes, DISK_BYTES)));
   }

@@ -115,6 +115,19 @@ final class ReplicaMover {
         && !request.entries().isEmpty();
   }
 
+  /**
+   * Returns whether {@code receiver} is the target of a move that has not made it a voter. An
+   * earlier membership, like the founding one of an empty replica, does not show that.
+   */
+  static boolean isCopyOptional(ShardInfo shard, RaftReplica receiver) {
+    ReplicaMove move = shard.move();
+    Membership membership = receiver.getMembership();
+    return move != null
+        && move.target() == receiver.getMemberId()
+        && (membership.generation() < getStartGeneration(shard, move)
+            || !membership.voters().contains(move.target()));
+  }
+
   private static long getStartGeneration(ShardInfo shard, ReplicaMove move) {
     return shard.generation() - (move.isCancelled() ? 1 : 0);
   }

@@ -13,6 +13,7 @@ import io.intervalkv.storage.state.SnapshotChunk;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,7 @@ final class SnapshotReceiver {
   private final ReplicaState state;
   private final BiConsumer<AppliedPosition, ShardState.MemoryImage> onInstalled;
   private final CopySpaceBudget spaceBudget;
+  private final BooleanSupplier isCopyOptional;
   private @Nullable Transfer transfer;
   private boolean hasLoggedSpaceShortage;
 
@@ -79,12 +81,14 @@ final class SnapshotReceiver {
       RaftReplica raft,
       ReplicaState state,
       CopySpaceBudget spaceBudget,
+      BooleanSupplier isCopyOptional,
       BiConsumer<AppliedPosition, ShardState.MemoryImage> onInstalled) {
     this.loop = loop;
     this.settings = settings;
     this.raft = raft;
     this.state = state;
     this.spaceBudget = spaceBudget;
+    this.isCopyOptional = isCopyOptional;
     this.onInstalled = onInstalled;
   }
 
@@ -178,8 +182,7 @@ final class SnapshotReceiver {
 
   /** Returns whether the copy may continue. Only a new replica is optional, so a voter's may. */
   boolean checkDiskSpace(int shardId) {
-    if (raft.getMembership().voters().contains(raft.getMemberId())
-        || spaceBudget.admitCopy(loop.getMonotonicNanos())) {
+    if (!isCopyOptional.getAsBoolean() || spaceBudget.admitCopy(loop.getMonotonicNanos())) {
       return true;
     }
     if (!hasLoggedSpaceShortage) {
