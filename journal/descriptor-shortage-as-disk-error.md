@@ -9,7 +9,7 @@ the node's records and the scrub. For a table of 0.1.0, the scrub even took the 
 
 **Test.** `DescriptorExhaustionTest`, which fails without the fix, and `DescriptorRetryTest`.
 
-**Limit.** RocksDB opens its own files, so a flush or an uncached table without a descriptor still restarts the node. The connection limits leave enough descriptors,
+**Limit.** RocksDB opens its own files, so [a flush](flush-without-a-descriptor.md) or an uncached table without a descriptor still restarts the node. The connection limits leave enough descriptors,
 unless the limit on open files is lowered while the node runs, or the whole system has none.
 
 **Rejected.** Letting RocksDB retry such a flush. `BackgroundErrors` sees only a count of failed jobs, and one atomic flush can report several failed tables, while a failed sync

@@ -2,6 +2,7 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
+import io.intervalkv.storage.file.local.DescriptorRetry;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,6 +14,7 @@ import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
+import org.rocksdb.TableFileCreationBriefInfo;
 import org.rocksdb.TableFileCreationInfo;
 
 /**
@@ -35,7 +37,10 @@ final class BackgroundErrors extends AbstractEventListener {
   private volatile boolean isStopped;
 
   BackgroundErrors(RocksDbEngine engine) {
-    super(EnabledEventCallback.ON_COMPACTION_COMPLETED, EnabledEventCallback.ON_TABLE_FILE_CREATED);
+    super(
+        EnabledEventCallback.ON_COMPACTION_COMPLETED,
+        EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED,
+        EnabledEventCallback.ON_TABLE_FILE_CREATED);
     this.engine = engine;
   }
 
@@ -47,6 +52,12 @@ final class BackgroundErrors extends AbstractEventListener {
       damageByFamilyName.put(ByteBuffer.wrap(job.columnFamilyName()), exception);
       damagedCompactionCount.incrementAndGet();
     }
+  }
+
+  /** Delays a job that would fail to open its output. RocksDB holds no mutex during this call. */
+  @Override
+  public void onTableFileCreationStarted(TableFileCreationBriefInfo table) {
+    DescriptorRetry.waitForDescriptor();
   }
 
   @Override

@@ -51,6 +51,15 @@ public final class DescriptorRetry {
     }
   }
 
+  /** Blocks while no descriptor is free, at most for the timeout. Reserves none. */
+  public static void waitForDescriptor() {
+    try {
+      callWithRetry(() -> new FileInputStream(NULL_DEVICE.toFile())).close();
+    } catch (IOException _) {
+      // The caller's own operation reports a lasting shortage.
+    }
+  }
+
   /** Java exposes no errno, and its text depends on the locale, so a probe complements the text. */
   public static boolean isDescriptorShortage(Exception exception) {
     if (String.valueOf(exception.getMessage()).contains(": Too many open files")) {

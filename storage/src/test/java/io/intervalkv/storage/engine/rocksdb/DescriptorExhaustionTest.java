@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.local.DescriptorRetry;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -25,18 +28,25 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Runs the file operations of a running node in a process that has no free descriptor. */
 @EnabledOnOs(OS.LINUX)
 class DescriptorExhaustionTest {
+  private static final String RETRY_CLASS_NAME = DescriptorRetry.class.getName();
+
   @Test
   void finishesEachOperationOnceADescriptorIsFree(@TempDir Path directory) throws Exception {
     assertThat(runProcess(directory, "files")).as(readOutput(directory)).isZero();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "RocksDB stops after a table that it cannot create, so the node restarts",
-      withExceptions = AssertionError.class)
   void finishesAFlushOnceADescriptorIsFree(@TempDir Path directory) throws Exception {
-    runProcess(directory, "flush");
-    assertThat(readOutput(directory)).doesNotContain("Too many open files");
+    assertThat(runProcess(directory, "flush")).as(readOutput(directory)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A read of a file that RocksDB cannot open fails, so the node restarts",
+      withExceptions = AssertionError.class)
+  void finishesAReadOnceADescriptorIsFree(@TempDir Path directory) throws Exception {
+    runProcess(directory, "read");
+    assertThat(readOutput(directory)).doesNotContainPattern("read failed: .*Too many open files");
   }
 
   private static String readOutput(Path directory) throws IOException {
@@ -76,10 +86,25 @@ class DescriptorExhaustionTest {
 
   public static void main(String[] arguments) throws Exception {
     Path root = Path.of(arguments[0]);
-    if (arguments[1].equals("flush")) {
-      runFlush(root);
-    } else {
-      runFileOperations(root);
+    switch (arguments[1]) {
+      case "flush" -> runFlush(root);
+      case "read" -> runRead(root);
+      default -> runFileOperations(root);
+    }
+  }
+
+  private static void runRead(Path root) throws Exception {
+    try (RocksDbResources resources =
+            new RocksDbResources(RocksDbResources.MIN_MEMORY_BUDGET_BYTES);
+        StorageEngine engine = RocksDbEngine.openEngine(root.resolve("state"), resources)) {
+      // The first read of a blob file opens it.
+      List<byte[]> keys = List.of(new byte[20], new byte[21]);
+      for (byte[] key : keys) {
+        engine.write(writer -> writer.put(KeySpace.LARGE_ROWS, key, new byte[20]));
+        engine.flush();
+      }
+      Iterator<byte[]> remainingKeys = keys.iterator();
+      runWithoutDescriptors(() -> engine.get(KeySpace.LARGE_ROWS, remainingKeys.next()));
     }
   }
 
@@ -129,13 +154,21 @@ class DescriptorExhaustionTest {
     Thread.sleep(100);
     streams.addAll(exhaustDescriptors());
     thread.start();
-    while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+    while (thread.isAlive() && !isAnyThreadWaitingForADescriptor()) {
       Thread.sleep(1);
     }
     for (FileInputStream stream : streams) {
       stream.close();
     }
     task.get();
+  }
+
+  /** A flush waits on a thread of RocksDB. */
+  private static boolean isAnyThreadWaitingForADescriptor() {
+    return Thread.getAllStackTraces().entrySet().stream()
+        .filter(entry -> entry.getKey().getState() == Thread.State.TIMED_WAITING)
+        .flatMap(entry -> Arrays.stream(entry.getValue()))
+        .anyMatch(frame -> frame.getClassName().equals(RETRY_CLASS_NAME));
   }
 
   private static List<FileInputStream> exhaustDescriptors() {

@@ -1,0 +1,15 @@
+# A flush without a free file descriptor restarted the node
+
+**Found by** an independent tester, as the remainder of [an earlier bug](descriptor-shortage-as-disk-error.md). Under 4 MiB/s of writes, six shortages of 15 s stopped a node six times.
+The last one also ended its process.
+
+**Cause.** RocksDB failed to create a table, which counts as a disk error.
+
+**Fix.** Before each new table, its listener waits up to a minute for a free descriptor. No failed job is repeated. In the same case the node did not stop.
+
+**Test.** `DescriptorExhaustionTest.finishesAFlushOnceADescriptorIsFree`, which fails without the fix.
+
+**Cost.** One open of `/dev/null` per table. A lasting shortage restarts the node up to a minute later.
+
+**Limit.** Another thread can take the descriptor first, and reads open files without a callback (`finishesAReadOnceADescriptorIsFree`).
+Repeating the failed step of a cursor was not tried: a wrong position would skip a row, which is worse than a restart.
