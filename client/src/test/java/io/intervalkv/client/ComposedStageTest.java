@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +56,7 @@ class ComposedStageTest extends ScriptedSessionFixture {
     answerRead(1, createRead(1, 9));
     loop.advanceMillis(2);
 
-    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+    assertPlaceholderAfterTimeout(stage);
 
     assertNoPrepareFollows();
   }
@@ -160,7 +161,9 @@ class ComposedStageTest extends ScriptedSessionFixture {
     answerRead(1, createRead(1, 9));
     loop.advanceMillis(2);
 
-    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+    assertThat(awaitTimeout(stage))
+        .isExactlyInstanceOf(
+            isBehindAllOf ? OutcomeUnknownException.class : TimeoutException.class);
 
     answerRead(1, createRead(1, 9));
     assertNoPrepareFollows();
@@ -198,7 +201,7 @@ class ComposedStageTest extends ScriptedSessionFixture {
     answerRead(1, createRead(1, 9));
     loop.advanceMillis(2);
 
-    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+    assertPlaceholderAfterTimeout(stage);
 
     assertNoPrepareFollows();
   }
@@ -216,7 +219,7 @@ class ComposedStageTest extends ScriptedSessionFixture {
         (read, action) -> read.thenCombine(done, (first, second) -> runAction(action)),
         (read, action) -> read.thenAcceptBoth(done, (first, second) -> action.run()),
         (read, action) -> read.runAfterBoth(done, action),
-        (read, action) -> read.runAfterEither(new CompletableFuture<>(), action));
+        (read, action) -> read.runAfterEither(read.newIncompleteFuture(), action));
   }
 
   private static int runAction(Runnable action) {
@@ -256,7 +259,9 @@ class ComposedStageTest extends ScriptedSessionFixture {
       loop.advanceMillis(2);
     }
 
-    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+    assertThat(awaitTimeout(stage))
+        .isExactlyInstanceOf(
+            isReleasedAfterTimeout ? TimeoutException.class : OutcomeUnknownException.class);
 
     if (isReleasedAfterTimeout) {
       answerRead(1, createRead(1, 9));
@@ -302,25 +307,125 @@ class ComposedStageTest extends ScriptedSessionFixture {
   }
 
   @Test
-  @ExpectedToFail("the stages of allOf are not the client's, so nothing links them to the timeout")
   void reportsNoRollbackIfATransactionAfterAllOfCommits() {
-    serviceReply.complete(true);
-    var stage =
-        startLookup(true)
-            .thenCompose(
-                value ->
-                    CompletableFuture.allOf(startLookup(true))
-                        .thenCompose(ignored -> startBooking()));
+    var stage = startLookup(true).thenCompose(value -> startBookingAfterAllOf());
     answerRead(1, createRead(1, 9));
     loop.advanceMillis(2);
 
-    Throwable failure = awaitTimeout(stage);
+    assertNoCommitAfterRollback(stage, /* readCount= */ 1);
+  }
 
+  @Test
+  @ExpectedToFail(
+      value = "at the timeout, nothing shows that the function will return a foreign future",
+      withExceptions = AssertionError.class)
+  void reportsNoRollbackIfAFunctionReturnsAForeignFutureAfterTheTimeout() {
+    var stage = startLookup(true).thenCompose(value -> startBookingAfterAllOf()).copy();
+
+    assertNoCommitAfterRollback(stage, /* readCount= */ 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the stages of an open transaction report the rollback of that transaction",
+      withExceptions = AssertionError.class)
+  void reportsNoRollbackIfAStageOfAnOpenTransactionStartsAnotherAfterAllOf() {
+    var stage =
+        database.beginTransaction().getAsync(KEY_1).thenCompose(value -> startBookingAfterAllOf());
     answerRead(1, createRead(1, 9));
-    loop.advanceMillis(1000);
-    assertThat(
-            failure instanceof OutcomeUnknownException || cluster.getCalls(Prepare.class).isEmpty())
-        .isTrue();
+    loop.advanceMillis(2);
+
+    assertNoCommitAfterRollback(stage, /* readCount= */ 1);
+  }
+
+  static Stream<BinaryOperator<CompletableFuture<?>>> listForeignWaits() {
+    return Stream.of(
+        (read, foreign) -> read.thenCompose(value -> foreign),
+        (read, foreign) -> read.thenCompose(value -> foreign.minimalCompletionStage()).copy(),
+        (read, foreign) -> read.thenCompose(value -> CompletableFuture.anyOf(foreign)),
+        (read, foreign) -> read.runAfterBoth(foreign, () -> {}).exceptionally(error -> null),
+        (read, foreign) ->
+            read.thenCompose(
+                value -> {
+                  var branch = read.thenCompose(row -> foreign);
+                  return read.newIncompleteFuture().thenCompose(row -> branch);
+                }));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listForeignWaits")
+  void reportsNoRollbackDuringAWaitForAForeignFuture(
+      BinaryOperator<CompletableFuture<?>> operator) {
+    var stage = operator.apply(startLookup(true), serviceReply.thenCompose(reply -> startHold()));
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(stage.completeExceptionally(new TimeoutException())).isFalse();
+    assertPlaceholderAfterTimeout(stage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsNoRollbackAfterAForeignFutureHasCommitted(boolean isSnapshot) {
+    var stage =
+        startLookup(isSnapshot)
+            .thenCompose(value -> serviceReply.thenCompose(reply -> startHold()))
+            .thenCompose(value -> startLookup(true));
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+    serviceReply.complete(true);
+    answerState(Prepare.class, 1, createVote(15));
+    loop.advanceMillis(2);
+
+    assertPlaceholderAfterTimeout(stage);
+  }
+
+  @Test
+  void reportsARollbackAfterAForeignFutureThatWasAlreadyComplete() {
+    var stage =
+        startLookup(true)
+            .thenCompose(CompletableFuture::completedFuture)
+            .thenCompose(CompletableFuture::completedStage)
+            .thenCompose(value -> startBooking());
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    assertNoPrepareFollows();
+  }
+
+  @Test
+  void rollsBackAnOpenTransactionWhoseStageWaitsForAForeignFuture() {
+    Transaction transaction = database.beginTransaction();
+    transaction.put(KEY_2, VALUE);
+    var stage =
+        transaction
+            .getAsync(KEY_1)
+            .thenCompose(value -> serviceReply.thenCompose(reply -> transaction.commitAsync()));
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    assertNoPrepareFollows();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coversAnEarlierTransactionOnceAFunctionHasReturnedIt(boolean isReturned) {
+    var booking = startBooking();
+    var stage = startLookup(true).thenCompose(value -> booking);
+    if (isReturned) {
+      answerRead(1, createRead(1, 9));
+    }
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+
+    serviceReply.complete(true);
+    loop.advanceMillis(2);
+    assertThat(cluster.getCalls(Prepare.class)).hasSize(isReturned ? 0 : 1);
   }
 
   @Test
@@ -406,7 +511,7 @@ class ComposedStageTest extends ScriptedSessionFixture {
     answerRead(1, createRead(1, 9));
     loop.advanceMillis(2);
 
-    assertThat(awaitTimeout(stage)).isExactlyInstanceOf(TimeoutException.class);
+    assertPlaceholderAfterTimeout(stage);
 
     answerRead(1, createRead(1, 9));
     assertNoPrepareFollows();
@@ -483,6 +588,10 @@ class ComposedStageTest extends ScriptedSessionFixture {
         });
   }
 
+  private CompletableFuture<Boolean> startBookingAfterAllOf() {
+    return CompletableFuture.allOf(startLookup(true)).thenCompose(ignored -> startBooking());
+  }
+
   private CompletableFuture<Boolean> startHold() {
     return database.runTransactionAsync(
         transaction -> {
@@ -491,11 +600,25 @@ class ComposedStageTest extends ScriptedSessionFixture {
         });
   }
 
-  private void assertPlaceholderAfterTimeout(CompletableFuture<Boolean> stage) {
+  private void assertPlaceholderAfterTimeout(CompletableFuture<?> stage) {
     assertThat(awaitTimeout(stage))
         .isInstanceOfSatisfying(
             OutcomeUnknownException.class,
             unknown -> assertThat(unknown.getTransactionId().isPlaceholder()).isTrue());
+  }
+
+  /** Answers {@code readCount} reads after the timeout of {@code stage}. */
+  private void assertNoCommitAfterRollback(CompletableFuture<?> stage, int readCount) {
+    Throwable failure = awaitTimeout(stage);
+    for (int index = 0; index < readCount; index++) {
+      answerRead(1, createRead(1, 9));
+    }
+    serviceReply.complete(true);
+    loop.advanceMillis(1000);
+    assertThat(
+            failure instanceof OutcomeUnknownException || cluster.getCalls(Prepare.class).isEmpty())
+        .as("an unknown outcome, or no commit")
+        .isTrue();
   }
 
   private void assertNoPrepareFollows() {

@@ -28,13 +28,21 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   /** Null for a read, and for a dependent stage, whose {@code cancel} has no effect. */
   private final @Nullable CommitGate ownGate;
 
+  /** The gate of the call at the start of this chain of stages. Null if it cannot commit. */
+  private final @Nullable CommitGate rootGate;
+
   private boolean isDependent;
 
   private ClientFuture(
-      FutureRuntime runtime, long clusterId, StageScope scope, @Nullable CommitGate ownGate) {
+      FutureRuntime runtime,
+      long clusterId,
+      StageScope scope,
+      @Nullable CommitGate rootGate,
+      @Nullable CommitGate ownGate) {
     super(scope);
     this.runtime = runtime;
     this.clusterId = clusterId;
+    this.rootGate = rootGate;
     this.ownGate = ownGate;
   }
 
@@ -42,7 +50,7 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
       FutureRuntime runtime, long clusterId, @Nullable CommitGate gate, boolean isCancellable) {
     ClientFuture<T> future =
         new ClientFuture<>(
-            runtime, clusterId, StageScope.createForCall(gate), isCancellable ? gate : null);
+            runtime, clusterId, StageScope.createForCall(gate), gate, isCancellable ? gate : null);
     runtime.callListener().accept(future, gate);
     return future;
   }
@@ -121,7 +129,7 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    ClientFuture<U> stage = new ClientFuture<>(runtime, clusterId, getScope(), null);
+    ClientFuture<U> stage = new ClientFuture<>(runtime, clusterId, getScope(), rootGate, null);
     stage.isDependent = true;
     return stage;
   }
@@ -174,6 +182,20 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   @Override
   boolean isLoopThread() {
     return runtime.isLoopThread().getAsBoolean();
+  }
+
+  @Override
+  @Nullable StageScope createForeignScope(CompletionStage<?> awaitedStage) {
+    // A minimal stage supports isDone only after the conversion.
+    if (awaitedStage instanceof ScopedFuture<?>
+        || (awaitedStage instanceof CompletableFuture<?> future
+            && future.toCompletableFuture().isDone())) {
+      return null;
+    }
+    // The stages of an open transaction must be able to roll it back, whatever they wait for.
+    return rootGate != null && rootGate.findFinalState() == null
+        ? null
+        : StageScope.createForCall(CommitGate.createForForeignFuture(clusterId));
   }
 
   private void checkWaitAllowed() {

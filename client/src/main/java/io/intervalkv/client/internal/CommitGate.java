@@ -76,6 +76,14 @@ final class CommitGate {
     return gate;
   }
 
+  /** Returns the gate of the unknown transactions that a future outside the client may commit. */
+  static CommitGate createForForeignFuture(long clusterId) {
+    CommitGate gate = new CommitGate(() -> {});
+    gate.tryBeginCommit(TransactionId.createPlaceholder(clusterId));
+    gate.recordEnd();
+    return gate;
+  }
+
   /** Like {@link #runCall}, for a call that has ended when it returns. */
   <T extends @Nullable Object> T runBlockingCall(Supplier<T> call) {
     try {

@@ -33,6 +33,12 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
 
   abstract boolean isLoopThread();
 
+  /**
+   * Returns the scope of the unknown transactions behind {@code awaitedStage}, for which a
+   * dependent stage waits, or null if that stage may still report a rollback.
+   */
+  abstract @Nullable StageScope createForeignScope(CompletionStage<?> awaitedStage);
+
   /** Returns what an early completion of this future cancels. */
   final StageScope getAwaitedScope() {
     return awaitedScope;
@@ -84,9 +90,11 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
 
   private <U extends @Nullable Object> CompletableFuture<U> createBinaryStage(
       CompletionStage<?> other, Function<StageFunction, CompletableFuture<U>> stageFactory) {
+    StageScope otherScope =
+        other instanceof ScopedFuture<?> future ? future.scope : createForeignScope(other);
     StageScope source =
-        other instanceof ScopedFuture<?> future && !future.scope.equals(scope)
-            ? StageScope.combineScopes(scope, future.scope)
+        otherScope != null && !otherScope.equals(scope)
+            ? StageScope.combineScopes(scope, otherScope)
             : scope;
     return createStage(new StageFunction(source, /* isComposition= */ false), stageFactory);
   }
@@ -104,42 +112,44 @@ abstract class ScopedFuture<T extends @Nullable Object> extends CompletableFutur
   @Override
   public <U> CompletableFuture<U> thenCompose(
       Function<? super T, ? extends CompletionStage<U>> action) {
-    return createComposedStage(function -> super.thenCompose(function.wrapComposition(action)));
+    return createComposedStage(
+        function -> super.thenCompose(function.wrapComposition(this, action)));
   }
 
   @Override
   public <U> CompletableFuture<U> thenComposeAsync(
       Function<? super T, ? extends CompletionStage<U>> action) {
     return createComposedStage(
-        function -> super.thenComposeAsync(function.wrapComposition(action)));
+        function -> super.thenComposeAsync(function.wrapComposition(this, action)));
   }
 
   @Override
   public <U> CompletableFuture<U> thenComposeAsync(
       Function<? super T, ? extends CompletionStage<U>> action, Executor executor) {
     return createComposedStage(
-        function -> super.thenComposeAsync(function.wrapComposition(action), executor));
+        function -> super.thenComposeAsync(function.wrapComposition(this, action), executor));
   }
 
   @Override
   public CompletableFuture<T> exceptionallyCompose(
       Function<Throwable, ? extends CompletionStage<T>> action) {
     return createComposedStage(
-        function -> super.exceptionallyCompose(function.wrapComposition(action)));
+        function -> super.exceptionallyCompose(function.wrapComposition(this, action)));
   }
 
   @Override
   public CompletableFuture<T> exceptionallyComposeAsync(
       Function<Throwable, ? extends CompletionStage<T>> action) {
     return createComposedStage(
-        function -> super.exceptionallyComposeAsync(function.wrapComposition(action)));
+        function -> super.exceptionallyComposeAsync(function.wrapComposition(this, action)));
   }
 
   @Override
   public CompletableFuture<T> exceptionallyComposeAsync(
       Function<Throwable, ? extends CompletionStage<T>> action, Executor executor) {
     return createComposedStage(
-        function -> super.exceptionallyComposeAsync(function.wrapComposition(action), executor));
+        function ->
+            super.exceptionallyComposeAsync(function.wrapComposition(this, action), executor));
   }
 
   @Override

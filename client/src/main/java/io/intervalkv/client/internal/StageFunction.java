@@ -111,17 +111,26 @@ final class StageFunction {
 
   <T extends @Nullable Object, U extends @Nullable Object>
       Function<T, CompletionStage<U>> wrapComposition(
-          Function<? super T, ? extends CompletionStage<U>> action) {
+          ScopedFuture<?> source, Function<? super T, ? extends CompletionStage<U>> action) {
     Objects.requireNonNull(action, "action");
     return argument -> {
       stageScope.summarizeSources();
-      CompletionStage<U> stage = runInScope(() -> action.apply(argument));
+      CompletionStage<U> stage =
+          runInScope(() -> registerForeignStage(source, action.apply(argument)));
       // Any other stage may wait for the calls that the function has made, or for unknown ones.
       if (stage instanceof ScopedFuture<U> future) {
         stageScope.finishComposition(future.getScope());
       }
       return stage;
     };
+  }
+
+  private <S extends CompletionStage<?>> S registerForeignStage(ScopedFuture<?> source, S stage) {
+    StageScope foreignScope = source.createForeignScope(stage);
+    if (foreignScope != null) {
+      functionScope.addToFunction(foreignScope);
+    }
+    return stage;
   }
 
   <T extends @Nullable Object, U extends @Nullable Object> Function<T, U> wrapFunction(

@@ -338,8 +338,8 @@ final class StageScope {
     // The outcome of any one id would be mistaken for that of the whole stage.
     return new OutcomeUnknownException(
         TransactionId.createPlaceholder(clusterId),
-        ids.isEmpty()
-            ? "a dependent stage timed out while it was waiting for code outside the client"
+        hasEndedCall && ids.stream().allMatch(TransactionId::isPlaceholder)
+            ? "a stage timed out that depends on code outside the client, which may commit"
             : "a stage of several transactions timed out, of which these may commit: " + ids);
   }
 
