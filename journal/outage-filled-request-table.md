@@ -9,9 +9,9 @@ failed with "too many requests are pending". At 10,000 calls per second, half of
 
 **Fix.** Reads and scans of an unavailable shard get half of the capacity. A large backlog of a silent shard is scanned every 100 ms. In three runs, no update failed during the outage.
 
-**Tests.** `ShardRouterTest`: `keepsCapacityForOtherRequestsThanReadsOfAnUnavailableShard`, `expiresTheBacklogOfAnUnavailableShardInFewScans`.
+**Tests.** `ShardRouterTest`: `keepsCapacityForOtherRequestsThanReadsOfAnUnavailableShard`, `resendsTheBacklogOfAnUnavailableShardInFewScans`.
 
-**Cost.** Above 131,072 pending requests, such a read fails before its timeout. A timeout in that backlog can be 100 ms late.
+**Cost.** Above 131,072 pending requests, such a read fails before its timeout. Timeouts in that backlog were 100 ms late, until [a later fix](late-timeouts-during-outage.md).
 
 **Limit.** When the outage ends, all waiting reads resume. In one of two runs at 10,000 calls per second, that overload refused 60% of the updates for 2 s.
 See [the open bug](outage-end-overloads-session.md).

@@ -9,7 +9,9 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.transport.routing.PendingRequest.Copy;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,12 @@ final class ShardRoute {
 
   /** Postpones {@link #nextScanNanos} during an outage. */
   private long minScanNanos;
+
+  /** The requests whose deadline precedes {@link #minScanNanos}. They expire without a scan. */
+  private final TreeSet<PendingRequest> expiringRequests =
+      new TreeSet<>(
+          Comparator.<PendingRequest>comparingLong(request -> request.deadlineNanos)
+              .thenComparingLong(request -> request.requestId));
 
   private Reply.@Nullable Failure lastFailure;
 
@@ -166,7 +174,7 @@ final class ShardRoute {
     minQueueNanos = Math.min(minQueueNanos, getSearchDelayNanos(request));
     requests.addLast(request);
     pendingBytes += request.sizeBytes;
-    nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
+    scheduleExpiry(request);
     if (leader != null) {
       sendToLeader(request, leader, nowNanos);
     }
@@ -176,8 +184,22 @@ final class ShardRoute {
   }
 
   void limitDeadline(PendingRequest request, long maxDeadlineNanos) {
+    expiringRequests.remove(request);
     request.deadlineNanos = Math.min(request.deadlineNanos, maxDeadlineNanos);
+    scheduleExpiry(request);
+  }
+
+  private void scheduleExpiry(PendingRequest request) {
     nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
+    if (request.deadlineNanos < minScanNanos) {
+      expiringRequests.add(request);
+    }
+  }
+
+  private void removeRequest(PendingRequest request) {
+    request.removeFromList();
+    expiringRequests.remove(request);
+    pendingBytes -= request.sizeBytes;
   }
 
   void sendOneWay(Request request, long nowNanos) {
@@ -192,8 +214,7 @@ final class ShardRoute {
   /** Removes {@code request}, which {@code source} answered with a final reply. */
   void completeRequest(
       PendingRequest request, RequestChannel source, boolean isFromLeader, long nowNanos) {
-    request.removeFromList();
-    pendingBytes -= request.sizeBytes;
+    removeRequest(request);
     recordReply(nowNanos);
     Copy copy = request.findCopy(source);
     if (copy == null || !isFromLeader) {
@@ -306,11 +327,20 @@ final class ShardRoute {
     if (requests.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    return Math.min(Math.max(nextScanNanos, minScanNanos), computeSearchDueNanos());
+    long dueNanos =
+        expiringRequests.isEmpty()
+            ? Math.max(nextScanNanos, minScanNanos)
+            : expiringRequests.first().deadlineNanos;
+    return Math.min(dueNanos, computeSearchDueNanos());
   }
 
   /** Sends what is due, and moves requests whose deadline has passed to {@code expiredRequests}. */
   void sweepRequests(long nowNanos, List<PendingRequest> expiredRequests) {
+    while (!expiringRequests.isEmpty() && nowNanos >= expiringRequests.first().deadlineNanos) {
+      PendingRequest request = expiringRequests.first();
+      removeRequest(request);
+      expiredRequests.add(request);
+    }
     if (nowNanos >= Math.max(nextScanNanos, minScanNanos)) {
       if (requests.getSize() > MIN_OUTAGE_REQUEST_COUNT
           && getSilenceNanos(nowNanos) > MIN_OUTAGE_NANOS) {
@@ -319,12 +349,11 @@ final class ShardRoute {
       nextScanNanos = Long.MAX_VALUE;
       for (PendingRequest request : requests) {
         if (nowNanos >= request.deadlineNanos) {
-          request.removeFromList();
-          pendingBytes -= request.sizeBytes;
+          removeRequest(request);
           expiredRequests.add(request);
           continue;
         }
-        nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
+        scheduleExpiry(request);
         if (leader != null) {
           sendToLeader(request, leader, nowNanos);
         }
@@ -342,8 +371,7 @@ final class ShardRoute {
   List<PendingRequest> removeAllRequests() {
     List<PendingRequest> removed = new ArrayList<>();
     requests.forEach(removed::add);
-    removed.forEach(PendingRequest::removeFromList);
-    pendingBytes = 0;
+    removed.forEach(this::removeRequest);
     return removed;
   }
 
@@ -376,6 +404,7 @@ final class ShardRoute {
   private void recordReply(long nowNanos) {
     lastReplyNanos = nowNanos;
     minScanNanos = 0;
+    expiringRequests.clear();
     wasUnavailable = false;
     silenceStartNanos = requests.isEmpty() ? 0 : nowNanos;
     canFollowHint = true;

@@ -9,14 +9,13 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import io.intervalkv.transport.testing.ScriptedCluster.Call;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -391,7 +390,7 @@ class ShardRouterTest {
   }
 
   @Test
-  void expiresTheBacklogOfAnUnavailableShardInFewScans() {
+  void expiresTheBacklogOfAnUnavailableShardAtItsDeadlines() {
     for (int index = 0; index < 2000; index++) {
       router.sendRequest(
           1,
@@ -400,14 +399,46 @@ class ShardRouterTest {
           handler);
     }
     loop.advanceMillis(2000);
-    Set<Integer> timeoutCounts = new HashSet<>();
     for (int millis = 1; millis <= 1000; millis++) {
       loop.advanceMillis(1);
-      assertThat(timeouts.size()).isBetween(millis - 110, millis + 1);
-      timeoutCounts.add(timeouts.size());
+      assertThat(timeouts.size()).isBetween(millis - 4, millis + 1);
+    }
+  }
+
+  @Test
+  void expiresNewAndAbandonedRequestsBetweenTheScansOfABacklog() {
+    sendRequests(1000);
+    loop.advanceMillis(1200);
+    Request report = new Request.ReportResolved(1, 0, 0);
+    for (int count = 1; count <= 10; count++) {
+      router.sendRequest(1, report, loop.getNanosAfterMillis(20), handler);
+      router.abandonRequest(
+          router.sendRequest(
+              1, report, RequestFrame.ADMITTED, loop.getNanosAfterMillis(60), handler));
+
+      loop.advanceMillis(25);
+      assertThat(timeouts).hasSize(2 * count - 1);
+      loop.advanceMillis(30);
+      assertThat(timeouts).hasSize(2 * count);
+    }
+  }
+
+  @Test
+  void resendsTheBacklogOfAnUnavailableShardInFewScans() {
+    for (int index = 0; index < 2000; index++) {
+      router.sendRequest(
+          1, new Request.ReportResolved(1, index, 0), loop.getNanosAfterMillis(2500), handler);
+      loop.advanceMillis(1);
+    }
+    int scanCount = 0;
+    for (int millis = 1; millis <= 1000; millis++) {
+      cluster.calls.clear();
+      loop.advanceMillis(1);
+      // A search round and a probe send at most three requests.
+      scanCount += cluster.calls.size() > 3 ? 1 : 0;
     }
 
-    assertThat(timeoutCounts).hasSizeLessThanOrEqualTo(11);
+    assertThat(scanCount).isBetween(1, 11);
   }
 
   private void sendRequests(int requestCount) {
