@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -437,6 +439,31 @@ class AdmissionTest extends ScriptedSessionFixture {
       withExceptions = AssertionError.class)
   void refusesNothingOfFixedConcurrencyAfterAnOutage() {
     assertNoRefusalOfFixedConcurrency(/* outageMillis= */ 2500);
+  }
+
+  @Test
+  void refusesNothingOfFixedConcurrencyWhoseReadsWaitedForAPausedNode() {
+    for (int index = 0; index < 1000; index++) {
+      runTransactionsRepeatedly(/* outageEndNanos= */ 0);
+    }
+    loop.advanceMillis(600);
+    Set<Long> requestIds = new HashSet<>();
+    var waitingCalls =
+        cluster.calls.stream().filter(call -> requestIds.add(call.frame().requestId())).toList();
+    // The node answers the waiting reads gradually, and refuses the new ones meanwhile.
+    cluster.script =
+        call -> {
+          if (!requestIds.contains(call.frame().requestId())) {
+            call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+          }
+        };
+    for (var call : waitingCalls) {
+      call.sendReply(new Reply.ReadReply(List.of(createRead(1, 1))));
+      loop.advanceMillis(2);
+    }
+
+    assertThat(completedCount).isEqualTo(1000);
+    assertThat(errors.stream().findFirst()).isEmpty();
   }
 
   private void assertNoRefusalOfFixedConcurrency(long outageMillis) {

@@ -385,7 +385,7 @@ final class Attempt implements Transaction {
 
   /** A commit cancels the calls, and leaves the backlog with its result. */
   private boolean isIdle() {
-    return !areCallsCancelled;
+    return !areCallsCancelled && !reader.hasPendingCalls();
   }
 
   private void cancelCalls() {
