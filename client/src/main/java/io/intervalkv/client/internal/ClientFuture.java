@@ -1,7 +1,9 @@
 package io.intervalkv.client.internal;
 
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -101,7 +103,7 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
           gate.recordEnd();
           return error == null
               ? future.publishResult(getter.apply(value), null)
-              : future.publishError(error);
+              : future.publishCallError(error);
         });
     return future;
   }
@@ -120,7 +122,13 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
   }
 
   private boolean publishResult(T value, @Nullable Throwable error) {
-    return error == null ? super.complete(value) : publishError(error);
+    return error == null ? super.complete(value) : publishCallError(error);
+  }
+
+  /** Removes the wrapper of an internal stage, unless this future would then count as cancelled. */
+  private boolean publishCallError(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : null;
+    return publishError(cause == null || cause instanceof CancellationException ? error : cause);
   }
 
   private boolean publishError(Throwable error) {
