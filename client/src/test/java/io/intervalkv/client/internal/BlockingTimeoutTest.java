@@ -25,7 +25,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(30)
 class BlockingTimeoutTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
-  private final Database database = connectBlockingSession(cluster);
+  private final Database database =
+      connectBlockingSession(cluster, Runtime.getRuntime().maxMemory());
   private final CountDownLatch readEnd = new CountDownLatch(1);
 
   @Test
@@ -75,7 +76,7 @@ class BlockingTimeoutTest {
     return state;
   }
 
-  private static Database connectBlockingSession(ScriptedCluster cluster) {
+  static Database connectBlockingSession(ScriptedCluster cluster, long maxHeapBytes) {
     Thread loopThread = Thread.currentThread();
     LoopAccess access =
         new LoopAccess(
@@ -96,11 +97,6 @@ class BlockingTimeoutTest {
         (reason, details) -> router.completeExceptionally(new IllegalStateException(details)));
     cluster.loop.advanceTime(DatabaseOptions.DEFAULT.connectTimeout());
     return new SessionDatabase(
-        new Session(
-            cluster.loop,
-            access,
-            router.join(),
-            DatabaseOptions.DEFAULT,
-            Runtime.getRuntime().maxMemory()));
+        new Session(cluster.loop, access, router.join(), DatabaseOptions.DEFAULT, maxHeapBytes));
   }
 }
