@@ -19,3 +19,5 @@ replicas has none. It is now refreshed each second (`CompactedFileTest`).
 
 **Limit.** No collection starts below 8 MiB per loop (`returnsTheSpaceOfDeletedRowsOnAFullDisk`). The size of its output is unknown, and it writes 3 MiB between two checks of the space.
 A lower limit could thus fill the disk, and a node that still served would stay down until 48 MiB per loop are free.
+
+**Rejected** for that limit, without a run. Deleting whole tables needs no space, but ignores snapshots, and uncovers older versions. A file that reserves the space would only fill the disk earlier.

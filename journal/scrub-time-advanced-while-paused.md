@@ -10,5 +10,5 @@
 
 **Cost.** After a restart during such a pass, the log is read from its start.
 
-**Unchanged.** `InPlaceRepair` does not obey the scrub's 4 MiB/s: it read a database of 405 MiB at up to 58 MiB/s. It has the pace of the copy that it replaces.
+**Unchanged.** `InPlaceRepair` does not obey the scrub's 4 MiB/s: it read databases of 400 MiB at up to 133 MiB/s. It has the pace of the copy that it replaces.
 At the scrub's rate, 100 GiB would delay a required copy, and the deletion of replicas, by 7 hours.

@@ -50,6 +50,20 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void keepsAPinWhenOnlyTheEmptyTargetOfAMoveIsLowOnSpace() {
+    cluster.waitForResult(beginWriteOfBothKeys().commitAsync());
+    PinnedSnapshot snapshot = pinSnapshot(DAY);
+    advanceTime(BEYOND_RETENTION);
+
+    setFreeBytes(cluster.addNode("zone1", 1), DISK_BYTES / 5);
+    advanceTime(BEYOND_RETENTION);
+
+    assertThat(cluster.getServerEventCount("replica_refusal_reports")).isPositive();
+    assertThat(cluster.getServerEventCount("disk_space_reports")).isZero();
+    keys.forEach(key -> assertThat(cluster.waitForResult(snapshot.getAsync(key))).contains(VALUE));
+  }
+
+  @Test
   void namesTheNodeForAPinThatReachedTheShardsAtDifferentTimes() {
     FrameRule requests =
         cluster

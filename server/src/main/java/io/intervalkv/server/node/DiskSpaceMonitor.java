@@ -155,10 +155,16 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
             Endpoints.getNodeId(environment.getEndpoint()), space.freeBytes() < reserveBytes / 2);
     for (ReplicaDriver replica : replicas) {
       int shardId = replica.getShard().shardId();
-      if (shardId != ClusterMap.METADATA_SHARD_ID) {
+      if (shardId != ClusterMap.METADATA_SHARD_ID && !isEmptyTarget(replica)) {
         environment.getRequester().sendRequest(shardId, report, sampleNanos + INTERVAL_NANOS, this);
       }
     }
+  }
+
+  /** Such a target of a move refuses its copy, so the end of a pin would free nothing here. */
+  private boolean isEmptyTarget(ReplicaDriver replica) {
+    return !replica.getShard().replicas().contains(environment.getEndpoint())
+        && replica.getStatus().appliedIndex() == 0;
   }
 
   @Override
