@@ -5,7 +5,6 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.RaftReplica;
-import io.intervalkv.server.formation.NodeReplacedException;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
@@ -41,6 +40,8 @@ public final class RestartCheck {
     EventLoop getEventLoop();
 
     ClusterMap getClusterMap();
+
+    ProcessIdentity getProcessIdentity();
 
     void countEvent(String counterName);
 
@@ -271,7 +272,8 @@ public final class RestartCheck {
         if (replica.shardId == report.shardId()
             && replica.raft.isReplacedBy(
                 report.membership(), report.lastPosition(), report.commitIndex())) {
-          throw new NodeReplacedException(endpoint, replica.shardId);
+          throw host.getProcessIdentity()
+              .createReplacementException(endpoint, replica.shardId, report.membership());
         }
       }
     }
