@@ -1,11 +1,8 @@
-# An interrupted thread spun while it waited for a session's lock
+# An interrupted thread spins while it waits for a session's lock
 
-**Found by** a review of the code. It was reproduced only in a unit test.
+**Found by** a review of the code, and reproduced only in a unit test that held the lock.
 
-**Cause.** `PollingLock` pauses with `parkNanos`, which returns at once while the interrupt status is set. So the waiter used a core until the holder left its section.
+**Cause.** `PollingLock` pauses with `parkNanos`, which returns at once while the interrupt status is set.
 
-**Fix.** The waiter clears the status, and restores it once it has the lock. `EarlyCompletion.awaitEnd` is unchanged: it polls every 20 µs anyway, for a section that never blocks.
-
-**Test.** `PollingLockTest`, which fails without the fix.
-
-**Cost.** None was measured.
+**Attempt (`e0e3ff14`), reverted.** The waiter cleared the status, and restored it with the lock. That needed an exemption from the determinism rule of `ArchitectureTest`.
+The spin ends with the holder's section and changes no result, so the rule stays whole.

@@ -57,7 +57,6 @@ class ArchitectureTest {
                   type ->
                       !type.getName().equals(DatabaseFactory.class.getName())
                           && !type.getName().equals("io.intervalkv.client.internal.CompletionWait")
-                          && !type.getName().equals("io.intervalkv.client.internal.PollingLock")
                           && !type.getName()
                               .startsWith("io.intervalkv.client.internal.LoopWatchdog")));
 

@@ -22,11 +22,8 @@ final class PollingLock {
   private volatile int holderCount;
 
   <T extends @Nullable Object> T callLocked(Supplier<T> section) {
-    boolean wasInterrupted = acquireLock();
+    acquireLock();
     try {
-      if (wasInterrupted) {
-        Thread.currentThread().interrupt();
-      }
       return section.get();
     } finally {
       holderCount = 0; // A method call could overflow the stack.
@@ -41,18 +38,15 @@ final class PollingLock {
         });
   }
 
-  /** Returns whether it has cleared the interrupt status, which would end each pause at once. */
-  private boolean acquireLock() {
-    boolean wasInterrupted = false;
+  private void acquireLock() {
     for (long pauseNanos = MIN_PAUSE_NANOS;
         ;
         pauseNanos = Math.min(2 * pauseNanos, MAX_PAUSE_NANOS)) {
       for (int count = 0; count < SPIN_COUNT; count++) {
         if (holderCount == 0 && HOLDER_COUNT.compareAndSet(this, 0, 1)) {
-          return wasInterrupted;
+          return;
         }
       }
-      wasInterrupted |= Thread.interrupted();
       LockSupport.parkNanos(pauseNanos);
     }
   }
