@@ -12,3 +12,4 @@ has new tokens, and votes only after new admissions.
 
 **Cost and limit.** Two replicas of one process differ in 48 random bits instead of 64; those of two processes still differ in 64. Both processes still exit if their prefixes are equal
 (1 in 65,536), or if a unanimous election admitted the one with the higher prefix before it saw the other's admission.
+`ProcessIdentityTest` shows the first case, as an expected failure.
