@@ -381,6 +381,26 @@ class ComposedStageTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void commitsTheFallbackOfABodyThatWaitedForAForeignFuture() {
+    List<CompletableFuture<Boolean>> stages = new ArrayList<>();
+    var result =
+        database.runTransactionAsync(
+            transaction -> {
+              stages.add(
+                  transaction.getAsync(KEY_1).thenCompose(row -> new CompletableFuture<Boolean>()));
+              transaction.put(OTHER_KEY_1, VALUE);
+              return stages.get(0);
+            });
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(stages.get(0).complete(false)).isTrue();
+    loop.advanceMillis(2);
+    answerState(Prepare.class, 1, createVote(15));
+    assertThat(getResult(result)).isFalse();
+  }
+
+  @Test
   void reportsARollbackAfterAForeignFutureThatWasAlreadyComplete() {
     var stage =
         startLookup(true)

@@ -143,7 +143,9 @@ final class Attempt implements Transaction {
 
   /** The body of a runner cannot commit, so it may stop waiting for a read and continue. */
   private <T> CompletableFuture<T> wrapRead(CompletableFuture<T> result) {
-    return ClientFuture.wrapRead(session, result, context.hasRunner() ? null : gate);
+    return context.hasRunner()
+        ? ClientFuture.wrapBodyRead(session, result, gate)
+        : ClientFuture.wrapRead(session, result, gate);
   }
 
   private void handleCancellation() {

@@ -92,6 +92,18 @@ final class ClientFuture<T extends @Nullable Object> extends ScopedFuture<T> {
     return future;
   }
 
+  /** Wraps a read in the body of the call of {@code gate}. Its stages cannot cancel that call. */
+  static <T extends @Nullable Object> CompletableFuture<T> wrapBodyRead(
+      Session session, CompletableFuture<T> source, CommitGate gate) {
+    FutureRuntime runtime = session.getFutureRuntime();
+    ClientFuture<T> future =
+        new ClientFuture<>(
+            runtime, session.getClusterId(), StageScope.createForCall(null), gate, null);
+    runtime.callListener().accept(future, null);
+    source.handle(future::publishResult);
+    return future;
+  }
+
   /** Wraps the final result of a call that {@code gate} can cancel. */
   static <S extends @Nullable Object, T extends @Nullable Object>
       CompletableFuture<T> wrapCancellable(
