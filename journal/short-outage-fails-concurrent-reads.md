@@ -6,7 +6,7 @@
 In 3 of 6 runs, the session then also shed its fixed concurrency. In a longer run, that lasted until the load ended, 10 s after the pause.
 
 **Cause.** Since [the fix for a full request table](outage-filled-request-table.md), reads of unavailable shards get only half of the router's capacity.
-The shedding had [another cause](waiting-reads-left-backlog.md), and is fixed.
+The shedding has [another cause](waiting-reads-left-backlog.md).
 
 **Attempt.** Reads could use the whole capacity, and other requests evicted them when it was full. With both changes, the tester's case had no failure in three runs.
 But the backlog at the end of a long outage doubled, and could no longer be evicted. Calls for healthy shards then failed with "too many requests are pending", up to 2,600 commits

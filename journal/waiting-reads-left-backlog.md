@@ -7,9 +7,8 @@
 **Cause.** An attempt counted as idle until its commit, even while it waited for a read, and so left the backlog after 500 ms. In a trace with 20,000 calls, the backlog fell to 6,359
 during the pause. Its return counted as growth. The successors of the refused calls then kept the shedding active. It also occurs far below 131,072 pending requests.
 
-**Fix.** An attempt with a pending read is not idle. No call was refused as overloaded in 5 runs. Before, 2 of 10 such runs shed.
+**Attempt (`65a8ff9f`), reverted.** An attempt with a pending read did not count as idle. No call was refused as overloaded in 5 runs. Before, 2 of 10 such runs shed.
+But reads that kept arriving for an unavailable shard then counted as growth. An independent tester's session refused about 90% of its calls for healthy shards, also after
+the outage, and none without the change.
 
-**Test.** `AdmissionTest.refusesNothingOfFixedConcurrencyWhoseReadsWaitedForAPausedNode`, which fails without the fix.
-
-**Cost.** Transactions that keep arriving for an unavailable shard now count as growth, like snapshot reads. In two runs with 16 of 48 shards unavailable, fewer calls for the healthy
-shards were refused than before, on a noisy machine. After a pause of 11 s under a fixed rate, shedding resumed as early as before, in three runs.
+**Open.** `AdmissionTest.refusesNothingOfFixedConcurrencyWhoseReadsWaitedForAPausedNode` is expected to fail.

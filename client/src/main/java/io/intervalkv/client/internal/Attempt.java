@@ -387,7 +387,7 @@ final class Attempt implements Transaction {
 
   /** A commit cancels the calls, and leaves the backlog with its result. */
   private boolean isIdle() {
-    return !areCallsCancelled && !reader.hasPendingCalls();
+    return !areCallsCancelled;
   }
 
   private void cancelCalls() {

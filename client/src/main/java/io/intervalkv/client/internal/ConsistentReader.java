@@ -88,10 +88,6 @@ final class ConsistentReader {
     readVersion = Math.max(readVersion, version);
   }
 
-  boolean hasPendingCalls() {
-    return !pendingCalls.isEmpty();
-  }
-
   List<ScanCall> getScans() {
     return scans;
   }
