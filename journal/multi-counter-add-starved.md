@@ -4,10 +4,10 @@
 
 **Cause.** The [claims of blind writes](starving-blind-writes.md) omitted adds. The prepare waited for one counter at a time, while younger readers took the others.
 
-**Fix.** After two conflicts, an attempt claims those counters too, with shared intents. Exclusive ones were tried: in the simulator, 100 such attempts then lowered
-the commits on their counters from 1,784 to 236 in 300 ms. With shared ones they were 1,750.
+**Attempt (`2ad3ede1`), reverted.** After two conflicts, an attempt claimed those counters too, with shared intents. The tester's calls then committed in attempt 3, within 303 ms.
+Exclusive intents were rejected: in the simulator, 100 such attempts lowered the commits on their counters from 1,784 to 236 in 300 ms. With shared ones they were 1,750.
 
-**Test.** `CounterContentionTest`. Its first case fails without the fix, and its second with exclusive intents. The tester's three calls now commit in attempt 3, within 303 ms.
+A second tester ran 128 threads that each added to 3 of 8 counters, and overwrote the counters briefly. With the change, the commits fell from about 1,500 to mostly under 100
+per second for 5 s or more, and over 11,000 calls were refused in two runs. Without it they recovered within 2 s. That is the more common load.
 
-**Cost.** Such an attempt takes one more round trip, and younger writes of its counters wait for its vote. If the bookings also write the counters, it waits for each in turn:
-that took 1.8 to 2.5 s, during which about 120 bookings per second committed.
+**Open.** A fix needs an intent that holds back readers, but no other add. The first case of `CounterContentionTest` is expected to fail.

@@ -442,7 +442,9 @@ class AdmissionTest extends ScriptedSessionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "waiting reads leave the backlog, and their successors count as growth", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "waiting reads leave the backlog, and their successors count as growth",
+      withExceptions = AssertionError.class)
   void refusesNothingOfFixedConcurrencyWhoseReadsWaitedForAPausedNode() {
     for (int index = 0; index < 1000; index++) {
       runTransactionsRepeatedly(/* outageEndNanos= */ 0);

@@ -8,14 +8,13 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Claims the keys that a protected attempt writes without reading them. A prepare waits for one key
- * at a time, so younger transactions could otherwise keep taking its other keys. Intents are
+ * Claims the keys that a protected attempt overwrites without reading them. A prepare waits for one
+ * key at a time, so younger transactions could otherwise keep taking its other keys. Intents are
  * advisory, so a refusal does not fail the attempt. Confined to the event loop.
  */
 final class BlindWriteClaims implements ShardRequester.ReplyHandler {
@@ -37,14 +36,10 @@ final class BlindWriteClaims implements ShardRequester.ReplyHandler {
     var claims = new BlindWriteClaims(entriesByShardId.size(), continuation);
     entriesByShardId.forEach(
         (shardId, entries) -> {
-          // The last keys get shared intents, so that the adds of such attempts stay concurrent.
-          entries.sort(
-              Comparator.comparing(BlindWriteClaims::isAdd).thenComparing(entry -> entry.key));
-          int addCount = (int) entries.stream().filter(BlindWriteClaims::isAdd).count();
           IntentClaim claim =
               attempt.intents.createClaim(
-                  shardId, addCount, /* isLongWait= */ false, ReadMode.NEVER, deadlineNanos);
-          List<Key> keys = entries.stream().map(entry -> entry.key).toList();
+                  shardId, entries, /* isLongWait= */ false, ReadMode.NEVER, deadlineNanos);
+          List<Key> keys = entries.stream().map(entry -> entry.key).sorted().toList();
           TransactionTag tag = attempt.context.getOptions().tag();
           attempt
               .session
@@ -57,10 +52,6 @@ final class BlindWriteClaims implements ShardRequester.ReplyHandler {
         });
   }
 
-  private static boolean isAdd(KeyEntry entry) {
-    return entry.write != null && !entry.write.isOverwrite();
-  }
-
   private static Map<Integer, List<KeyEntry>> findBlindWrites(Attempt attempt) {
     Session session = attempt.session;
     if (!attempt.intents.shouldClaimRanges() || session.isClosed()) {
@@ -69,10 +60,7 @@ final class BlindWriteClaims implements ShardRequester.ReplyHandler {
     Map<Integer, List<KeyEntry>> entriesByShardId = new TreeMap<>();
     int entryCount = 0;
     for (KeyEntry entry : attempt.accesses.getEntries()) {
-      // The commit claims the counter that it reads, and does so exclusively.
-      if (entry.write != null
-          && !entry.isRequested
-          && !(isAdd(entry) && entry.key.equals(attempt.context.getCounterKeyToRead()))) {
+      if (entry.write != null && entry.write.isOverwrite() && !entry.isRequested) {
         int shardId = session.findShardId(entry.key.getHashPosition());
         entriesByShardId.computeIfAbsent(shardId, ignored -> new ArrayList<>()).add(entry);
         entryCount++;

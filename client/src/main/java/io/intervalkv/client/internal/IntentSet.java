@@ -250,11 +250,6 @@ final class IntentSet {
     for (int index = 0; index < entries.size(); index++) {
       plainKeyCount += entries.get(index).isClaimed && !entries.get(index).isExclusive ? 1 : 0;
     }
-    return createClaim(shardId, plainKeyCount, isLongWait, readMode, deadlineNanos);
-  }
-
-  IntentClaim createClaim(
-      int shardId, int plainKeyCount, boolean isLongWait, ReadMode readMode, long deadlineNanos) {
     while (ownerId == IntentClaim.NO_OWNER) {
       ownerId = session.getLoop().getRandom().nextLong();
     }
