@@ -92,5 +92,5 @@ The rule that a move's target ignores candidates from before the move has only a
 
 ## Known limits
 
-With two live processes and a partition, different shards can admit different ones; [one then restarts](two-processes-both-exited.md). A virtual machine that is restored with its
+With two live processes and a partition, different shards can admit different ones, and both exit. A virtual machine that is restored with its
 memory keeps its admission, unless [a peer or its clock shows the restore](memory-restore.md).

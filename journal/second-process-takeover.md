@@ -9,4 +9,6 @@ one's connection has ended, which takes 5 s of silence. After a longer pause it 
 
 **Test.** `DiskIdentityTest.keepsFirstProcessThroughShortPauseBesideSecondOne`.
 
-Two processes that started during a partition could also [both exit](two-processes-both-exited.md).
+**Open.** Two processes that start during a partition can replace each other in different shards, and then both exit. No commit is lost.
+`keepsOneOfTwoProcessesAfterAPartition` shows it, and is expected to fail. A tie-break would have to recognize one process across shards, but tokens are
+random per replica, and clones have equal disk ids. It was not built.

@@ -29,21 +29,21 @@ public final class RaftReplica {
    * Starts as a follower in recovery mode, and needs {@link #describeDisk} before the first event.
    * The constructor may call {@code store}, but not {@code host}.
    *
-   * @param token the {@link Credential.Recovering#token}, which must differ between restarts
+   * @param random supplies the recovery token, so its seed must differ between restarts
    */
   public RaftReplica(
       int memberId,
       RaftSettings settings,
       RaftHost host,
       RaftLogStore store,
-      long token,
       RandomGenerator random,
       StartupState startup) {
     if (memberId <= 0) {
       throw new IllegalArgumentException("memberId=" + memberId + " must be positive");
     }
     context =
-        new ReplicaContext(memberId, settings, host, store, startup, token, this::scheduleFlush);
+        new ReplicaContext(
+            memberId, settings, host, store, startup, random.nextLong(), this::scheduleFlush);
     log = context.log;
 
     long lastTerm = log.getEntries().getLastTerm();

@@ -40,10 +40,9 @@ final class SimulatedMember implements RaftHost {
     stateHash = disk.stateHash;
     appliedIndex = disk.applied.position().index();
     store = new SimulatedLogStore(cluster, disk);
-    var random = cluster.random.split();
     replica =
         new RaftReplica(
-            id, cluster.settings, this, store, random.nextLong(), random, disk.readStartupState());
+            id, cluster.settings, this, store, cluster.random.split(), disk.readStartupState());
     disk.diskId = disk.diskId == 0 ? cluster.random.nextLong() : disk.diskId;
     replica.describeDisk(disk.diskId, !disk.isLost);
   }

@@ -28,7 +28,6 @@ import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
 import io.intervalkv.server.replica.SnapshotScheduler;
 import io.intervalkv.server.request.RequestDispatcher;
-import io.intervalkv.server.restart.ProcessIdentity;
 import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.leader.DataShard;
@@ -386,11 +385,6 @@ final class LoopRuntime
       diskSpaceMonitor.recordEntry(payloadBytes);
     }
     return isAdmitted;
-  }
-
-  @Override
-  public ProcessIdentity getProcessIdentity() {
-    return node.processIdentity;
   }
 
   @Override

@@ -17,7 +17,6 @@ import io.intervalkv.server.loop.RoundClock;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.peer.HealthMonitor;
-import io.intervalkv.server.restart.ProcessIdentity;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.transport.Connection;
@@ -43,8 +42,6 @@ public final class Node {
   private final NodeEnvironment environment;
 
   private final List<NodeLoop> loops = new ArrayList<>();
-
-  final ProcessIdentity processIdentity = new ProcessIdentity();
 
   /** See {@link DiskSpaceMonitor}. */
   final AtomicLong writtenBytesPerSecond = new AtomicLong();

@@ -3,7 +3,6 @@ package io.intervalkv.server.replica;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.server.peer.PeerMonitor;
-import io.intervalkv.server.restart.ProcessIdentity;
 import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.StateMachine;
@@ -28,8 +27,6 @@ public interface ReplicaEnvironment extends LoopContext {
   boolean admitEntry(int payloadBytes);
 
   RestartCheck getRestartCheck();
-
-  ProcessIdentity getProcessIdentity();
 
   /** Reports a committed map. A later epoch takes effect once the node has stored it. */
   void offerMap(ClusterMap map);

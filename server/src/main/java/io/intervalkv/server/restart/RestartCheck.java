@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.server.formation.NodeReplacedException;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
@@ -40,8 +41,6 @@ public final class RestartCheck {
     EventLoop getEventLoop();
 
     ClusterMap getClusterMap();
-
-    ProcessIdentity getProcessIdentity();
 
     void countEvent(String counterName);
 
@@ -272,8 +271,7 @@ public final class RestartCheck {
         if (replica.shardId == report.shardId()
             && replica.raft.isReplacedBy(
                 report.membership(), report.lastPosition(), report.commitIndex())) {
-          throw host.getProcessIdentity()
-              .createReplacementException(endpoint, replica.shardId, report.membership());
+          throw new NodeReplacedException(endpoint, replica.shardId);
         }
       }
     }

@@ -11,7 +11,6 @@ import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.peer.MachineRestoredException;
-import io.intervalkv.server.restart.MutualReplacementException;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
@@ -236,8 +235,7 @@ public final class NodeServer implements AutoCloseable {
       LOGGER.warn("Restarting: {}", diskError);
       return;
     }
-    if (failure instanceof MachineRestoredException
-        || failure instanceof MutualReplacementException) {
+    if (failure instanceof MachineRestoredException) {
       diskError = String.valueOf(failure.getMessage());
       LOGGER.warn("Restarting: {}", diskError);
       return;
