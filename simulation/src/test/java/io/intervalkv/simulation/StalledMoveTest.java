@@ -3,7 +3,9 @@ package io.intervalkv.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.metadata.MembershipSettings;
@@ -16,6 +18,7 @@ import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Moves without progress must not keep the limits on concurrent moves exhausted. */
@@ -41,9 +44,7 @@ class StalledMoveTest {
     ClusterMap map = cluster.findLatestMap().orElseThrow();
     assertThat(map.getDataShards()).filteredOn(shard -> shard.move() != null).hasSize(2);
 
-    var drain = new Request.SetNodeState(1, NodeState.DRAINING);
-    cluster.waitForResult(
-        cluster.startClient().sendMembershipRequest(map, drain, Duration.ofSeconds(5)));
+    drainNode(cluster, 1);
 
     cluster.waitUntil("the end of the drain", () -> listShardIds(cluster, 1).isEmpty());
   }
@@ -52,19 +53,11 @@ class StalledMoveTest {
   @Test
   void rebuildsBesideShardsWithoutALeader() {
     SimulatedCluster cluster =
-        new SimulatedCluster(
-            new Scheduler(1, new Trace(null)),
+        startClusterInZones(
             ClusterConfiguration.DEFAULT
                 .withSize(7, 6)
-                .withMembership(
-                    MembershipSettings.DEFAULT.withRebuildDelay(Duration.ofSeconds(4))));
-    List<String> zones = List.of("a", "a", "b", "b", "b", "c", "c");
-    for (int index = 0; index < zones.size(); index++) {
-      cluster.setZone(cluster.getNodes().get(index), zones.get(index));
-    }
-    cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.waitForResult(cluster.initializeCluster());
-    cluster.waitUntilHealthy();
+                .withMembership(MembershipSettings.DEFAULT.withRebuildDelay(Duration.ofSeconds(4))),
+            List.of("a", "a", "b", "b", "b", "c", "c"));
     List<Integer> blockedShardIds =
         listShardIds(cluster, 1).stream().filter(listShardIds(cluster, 3)::contains).toList();
     assertThat(blockedShardIds.size()).isBetween(2, listShardIds(cluster, 1).size() - 1);
@@ -78,6 +71,86 @@ class StalledMoveTest {
         () -> listShardIds(cluster, 1).equals(blockedShardIds));
     new SimulatedOperator(cluster).confirmDisksPeriodically(Duration.ofMillis(100));
     cluster.waitUntil("the rebuild of all shards", () -> listShardIds(cluster, 1).isEmpty());
+  }
+
+  @Test
+  void keepsTheMoveOfAShardThatTheMetadataLeaderDoesNotReach() {
+    SimulatedCluster cluster = startStalledMove();
+    long generation = cluster.findLatestMap().orElseThrow().getShard(1).generation();
+
+    blockLinks(cluster, 4, List.of(1, 2, 3, 6));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(25));
+
+    assertThat(cluster.findLeader(ClusterMap.METADATA_SHARD_ID)).contains(getNode(cluster, 4));
+    assertThat(cluster.findLeader(1)).isPresent();
+    assertThat(findMove(cluster)).map(ReplicaMove::isCancelled).contains(false);
+    assertThat(cluster.findLatestMap().orElseThrow().getShard(1).generation())
+        .isEqualTo(generation);
+  }
+
+  @Test
+  void cancelsTheMoveOfAShardOfWhichOnlyTheTargetAnswers() {
+    SimulatedCluster cluster = startStalledMove();
+    List.of(1, 2, 3, 6).forEach(nodeId -> getNode(cluster, nodeId).kill());
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(15));
+
+    getNode(cluster, 6).start();
+
+    cluster.waitUntil("the cancellation", () -> findMove(cluster).orElseThrow().isCancelled());
+  }
+
+  /** Shard 1, on nodes 1 to 3, moves to node 6, which they do not reach. Node 4 leads shard 0. */
+  private static SimulatedCluster startStalledMove() {
+    SimulatedCluster cluster =
+        startClusterInZones(
+            ClusterConfiguration.DEFAULT.withSize(6, 2), List.of("a", "b", "c", "a", "b", "c"));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    blockLinks(cluster, 6, List.of(1, 2, 3));
+    drainNode(cluster, 3);
+    cluster.waitUntil("the start of the move", () -> findMove(cluster).isPresent());
+    assertThat(cluster.findLatestMap().orElseThrow().getShard(1).listMembers())
+        .map(Endpoints::getNodeId)
+        .containsExactlyInAnyOrder(1, 2, 3, 6);
+    return cluster;
+  }
+
+  private static SimulatedCluster startClusterInZones(
+      ClusterConfiguration configuration, List<String> zones) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(new Scheduler(1, new Trace(null)), configuration);
+    for (int index = 0; index < zones.size(); index++) {
+      cluster.setZone(cluster.getNodes().get(index), zones.get(index));
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitForResult(cluster.initializeCluster());
+    cluster.waitUntilHealthy();
+    return cluster;
+  }
+
+  private static void drainNode(SimulatedCluster cluster, int nodeId) {
+    ClusterMap map = cluster.findLatestMap().orElseThrow();
+    var drain = new Request.SetNodeState(nodeId, NodeState.DRAINING);
+    cluster.waitForResult(
+        cluster.startClient().sendMembershipRequest(map, drain, Duration.ofSeconds(5)));
+  }
+
+  private static void blockLinks(SimulatedCluster cluster, int nodeId, List<Integer> peerIds) {
+    cluster
+        .getNetwork()
+        .addPartition(
+            new Partition(
+                List.of(getNode(cluster, nodeId).getMachine()),
+                peerIds.stream().map(peerId -> getNode(cluster, peerId).getMachine()).toList(),
+                /* isSymmetric= */ true,
+                /* isLossy= */ true));
+  }
+
+  private static SimulatedNode getNode(SimulatedCluster cluster, int nodeId) {
+    return cluster.getNodes().get(nodeId - 1);
+  }
+
+  private static Optional<ReplicaMove> findMove(SimulatedCluster cluster) {
+    return cluster.findLatestMap().map(map -> map.getShard(1).move());
   }
 
   private static List<Integer> listShardIds(SimulatedCluster cluster, int nodeId) {

@@ -1,6 +1,7 @@
 package io.intervalkv.server.metadata;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
@@ -35,7 +36,7 @@ final class LeaderProbe {
     this.timeoutListener = timeoutListener;
   }
 
-  /** Probes exactly the shards with a running move in {@code map}, each until its first timeout. */
+  /** Probes exactly the shards with a running move in {@code map}, each until it is reported. */
   void applyMap(ClusterMap map) {
     Map<Integer, Long> newGenerations = new HashMap<>();
     for (ShardInfo shard : map.getDataShards()) {
@@ -66,21 +67,62 @@ final class LeaderProbe {
     if (!isProbed(shard)) {
       return;
     }
-    ShardRequester.ReplyHandler handler =
-        new ShardRequester.ReplyHandler() {
-          @Override
-          public void handleReply(Reply reply) {
-            scheduleProbe(shard);
-          }
-
-          @Override
-          public void handleTimeout(String lastError) {
-            if (isProbed(shard)) {
-              timeoutListener.accept(shard);
-            }
-          }
-        };
+    ProbeHandler handler = new ProbeHandler(shard);
     long deadlineNanos = context.getEventLoop().getMonotonicNanos() + TIMEOUT_NANOS;
     context.getRequester().sendRequest(shard.shardId(), PROBE_REQUEST, deadlineNanos, handler);
+    context.getEventLoop().schedule(TIMEOUT_NANOS / 2, handler::checkMembersIfUnanswered);
+  }
+
+  /** Ignores a timeout if no member is reachable, because this node's links may be the cause. */
+  private final class ProbeHandler implements ShardRequester.ReplyHandler {
+    private final ShardInfo shard;
+    private final MemberReplyHandler memberHandler = new MemberReplyHandler();
+    private boolean isAnswered;
+
+    ProbeHandler(ShardInfo shard) {
+      this.shard = shard;
+    }
+
+    void checkMembersIfUnanswered() {
+      if (isAnswered || !isProbed(shard)) {
+        return;
+      }
+      // Precedes the deadline of the probe, which then has time to use a restored link.
+      long deadlineNanos = context.getEventLoop().getMonotonicNanos() + TIMEOUT_NANOS / 4;
+      for (int endpoint : shard.listMembers()) {
+        context.sendToNode(
+            Endpoints.getNodeId(endpoint),
+            new Request.GetClusterMap(),
+            deadlineNanos,
+            memberHandler);
+      }
+    }
+
+    @Override
+    public void handleReply(Reply reply) {
+      isAnswered = true;
+      scheduleProbe(shard);
+    }
+
+    @Override
+    public void handleTimeout(String lastError) {
+      if (!memberHandler.hasReply) {
+        scheduleProbe(shard);
+      } else if (isProbed(shard)) {
+        timeoutListener.accept(shard);
+      }
+    }
+  }
+
+  private static final class MemberReplyHandler implements ShardRequester.ReplyHandler {
+    private boolean hasReply;
+
+    @Override
+    public void handleReply(Reply reply) {
+      hasReply = true;
+    }
+
+    @Override
+    public void handleTimeout(String lastError) {}
   }
 }

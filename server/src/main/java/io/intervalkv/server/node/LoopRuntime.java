@@ -7,6 +7,7 @@ import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.PinStatus;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.damage.DamageMonitor;
@@ -282,6 +283,12 @@ final class LoopRuntime
   @Override
   public ClusterMap getClusterMap() {
     return map;
+  }
+
+  @Override
+  public void sendToNode(
+      int nodeId, Request request, long deadlineNanos, ShardRequester.ReplyHandler handler) {
+    router.sendToNode(nodeId, request, deadlineNanos, handler);
   }
 
   @Override

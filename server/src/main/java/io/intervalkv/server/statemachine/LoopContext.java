@@ -1,6 +1,7 @@
 package io.intervalkv.server.statemachine;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.transport.routing.ShardRequester;
@@ -12,6 +13,10 @@ public interface LoopContext {
   ClusterMap getClusterMap();
 
   ShardRequester getRequester();
+
+  /** Like {@link ShardRequester#sendRequest}, but to loop 0 of node {@code nodeId}. */
+  void sendToNode(
+      int nodeId, Request request, long deadlineNanos, ShardRequester.ReplyHandler handler);
 
   /**
    * Returns this node's wall clock, corrected if the clocks of its peers prove it wrong. The result

@@ -182,6 +182,11 @@ class MapEditorTest {
     }
 
     @Override
+    public void sendToNode(int nodeId, Request request, long deadlineNanos, ReplyHandler handler) {
+      loop.execute(() -> handler.handleReply(new Reply.MapReply(map)));
+    }
+
+    @Override
     public ShardRequester getRequester() {
       return this;
     }

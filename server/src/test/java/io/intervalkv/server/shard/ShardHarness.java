@@ -490,6 +490,11 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   }
 
   @Override
+  public void sendToNode(int nodeId, Request request, long deadlineNanos, ReplyHandler handler) {
+    throw new UnsupportedOperationException("a data shard sends no request to a node");
+  }
+
+  @Override
   public ShardRequester getRequester() {
     return this;
   }
