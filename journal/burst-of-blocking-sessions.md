@@ -15,7 +15,7 @@
 **Fix.** The backoffs of a long overload end in groups. A retry is admitted like a first attempt. After two conflicts it is exempt as before, so that a contended transaction
 does not have to win a draw for each attempt. Five large steps of the backlog within 15 periods count as growth, and an overload ends only after 1 s without a deferral.
 
-**Result.** Each row includes the changes above it. The first three and the last three have runs of 60 s, and the others of 30 s.
+**Result.** Each row includes the changes above it. The first three and the last five have runs of 60 s, and the others of 30 s.
 
 | Change | Unknown outcomes | Recovery |
 |---|---|---|
@@ -29,6 +29,8 @@ does not have to win a draw for each attempt. Five large steps of the backlog wi
 | 1 s instead of 2 s | 0, 0, 0 | The rate after 5, 4 and 4 s; the limits after 5, 6 and 4 s |
 | The 1 s rule for a saturated loop; a quieter host | 0, 0, 0 | The rate after 3 s; the limits after 3, 4 and 3 s |
 | Only sustained calls count as growth | 0, 0, 0 | 95% of the rate after 3, 4 and 3 s; the limits after 3, 7 and 4 s |
+| `4b38d1d6` on an otherwise idle machine, alternating with the next row | 0, 0, 0 | 95% of the rate after 4, 3 and 1 s; the limits after 5, 5 and 3 s |
+| `d943f1e7`, with the start queue | 0, 1, 0 | 95% of the rate after 3, 6 and 3 s; the limits after 5, 9 and 4 s |
 
 Not kept, because two runs each showed no clear gain: a refusal without any backoff (the limits after 3 and 5 s), which would let a caller that repeats at once spin;
 and that with half the proxy's target delay (4 and 3 s).
