@@ -4,8 +4,10 @@
 
 **Cause.** `Session` read its TLS directory once.
 
-**Fix.** A call that finds its channel unconnected rereads the files, and replaces the channel if they have changed and can be parsed. The file watcher of grpc-js
+**Fix.** A call that finds its channel unconnected rereads the files, and replaces the channel if they have changed and are valid. The file watcher of grpc-js
 was not used: it is experimental, and drops its credentials while a file is invalid.
+
+The first version checked only the syntax. A second tester showed that it replaced working credentials with expired ones, or with those of another authority.
 
 **Test.** `examples/node/tls.test.js` fails without the fix. The tester's script passes with it.
 

@@ -27,6 +27,7 @@ const CHANNEL_OPTIONS = {
 const CERTIFICATE_REFUSALS = [grpc.status.UNAUTHENTICATED, grpc.status.PERMISSION_DENIED];
 const { IDLE, CONNECTING, TRANSIENT_FAILURE } = grpc.connectivityState;
 const UNCONNECTED_STATES = [IDLE, CONNECTING, TRANSIENT_FAILURE];
+const PEM_CERTIFICATE = /-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----/g;
 const BACKOFF_MS = 50;
 // Lets the gateway time out first, because its error names the cause.
 const DEADLINE_MARGIN_MS = 1000;
@@ -93,12 +94,12 @@ function createCredentialsLoader(tlsDirectory) {
   const readFiles = () =>
     ['ca.crt', 'tls.key', 'tls.crt'].map((name) => readFileSync(join(tlsDirectory, name)));
   let contents = readFiles();
-  let credentials = createTlsCredentials(...contents);
+  let credentials = grpc.credentials.createSsl(...contents);
   return () => {
     try {
       const newContents = readFiles();
-      if (!isDeepStrictEqual(newContents, contents)) {
-        credentials = createTlsCredentials(...newContents);
+      if (!isDeepStrictEqual(newContents, contents) && isChainValid(newContents)) {
+        credentials = grpc.credentials.createSsl(...newContents);
         contents = newContents;
       }
     } catch {
@@ -108,10 +109,18 @@ function createCredentialsLoader(tlsDirectory) {
   };
 }
 
-function createTlsCredentials(authorities, privateKey, certificateChain) {
-  // createSsl accepts empty and malformed `authorities`, for which this constructor throws.
-  new X509Certificate(authorities);
-  return grpc.credentials.createSsl(authorities, privateKey, certificateChain);
+/** Returns whether the chain leads to an authority at this time. createSsl does not check that. */
+function isChainValid([authorities, , certificateChain]) {
+  const parseCertificates = (pem) =>
+    [...String(pem).matchAll(PEM_CERTIFICATE)].map(([text]) => new X509Certificate(text));
+  const isCurrent = ({ validFrom, validTo }) =>
+    Date.parse(validFrom) <= Date.now() && Date.now() <= Date.parse(validTo);
+  const chain = parseCertificates(certificateChain);
+  const trusted = parseCertificates(authorities).filter(isCurrent);
+  for (const certificate of chain.filter(isCurrent).reverse()) {
+    if (trusted.some((issuer) => certificate.verify(issuer.publicKey))) trusted.push(certificate);
+  }
+  return trusted.includes(chain[0]);
 }
 
 /** The channel to one gateway. Cancels its calls if the gateway stops answering. */

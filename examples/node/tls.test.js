@@ -44,14 +44,17 @@ test('reloads the TLS directory for a new connection, unless it is invalid', asy
   const tlsDirectory = issueCertificate(parentDirectory, 'old');
   const rotatedDirectory = issueCertificate(parentDirectory, 'new');
   const { server, port } = await startMockGateway(context, tlsDirectory, 0);
-  const session = new Session([`localhost:${port}`], { tlsDirectory, timeoutMs: 30_000 });
-  context.after(() => session.close());
+  const options = { tlsDirectory, timeoutMs: 30_000 };
+  const sessions = [0, 1].map(() => new Session([`localhost:${port}`], options));
+  context.after(() => sessions.forEach((session) => session.close()));
 
   writeFileSync(join(tlsDirectory, 'ca.crt'), '');
-  assert.equal(await session.resolveOutcome('id'), true);
+  assert.equal(await sessions[0].resolveOutcome('id'), true);
+  cpSync(join(rotatedDirectory, 'ca.crt'), join(tlsDirectory, 'ca.crt'));
+  assert.equal(await sessions[1].resolveOutcome('id'), true);
 
   server.forceShutdown();
   await startMockGateway(context, rotatedDirectory, port);
   cpSync(rotatedDirectory, tlsDirectory, { recursive: true });
-  assert.equal(await session.resolveOutcome('id'), true);
+  assert.equal(await sessions[0].resolveOutcome('id'), true);
 });
