@@ -245,6 +245,22 @@ class ComposedStageTest extends ScriptedSessionFixture {
     assertThat(bookings).singleElement().matches(CompletableFuture::isCompletedExceptionally);
   }
 
+  @Test
+  void rollsBackATransactionThatAFunctionBesideAForeignFutureStartsAfterTheTimeout() {
+    serviceReply.complete(true);
+    List<CompletableFuture<Boolean>> bookings = new ArrayList<>();
+    var stage =
+        startLookup(true)
+            .runAfterEither(new CompletableFuture<>(), () -> bookings.add(startBooking()))
+            .thenCompose(value -> bookings.get(0));
+
+    assertPlaceholderAfterTimeout(stage);
+
+    answerRead(1, createRead(1, 9));
+    assertNoPrepareFollows();
+    assertThat(bookings).singleElement().matches(CompletableFuture::isCompletedExceptionally);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void leavesTheTransactionOfTheWaiterForAPermit(boolean isReleasedAfterTimeout) {
