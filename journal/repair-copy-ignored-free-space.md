@@ -13,3 +13,6 @@ old database, which has received every write. The repair then continues as if th
 **Cost.** Under writes, a copy that would have ended within that margin now waits for space. It is retried after 30 s whenever the size of the database is free, and each attempt uses up the disk reserve.
 
 **Limit.** The margin does not cover the simultaneous flushes of other loops.
+
+An independent tester confirmed the cost: with 290 MiB of data, 340 MiB free and 0.6 MB/s of writes, each copy was aborted, where the repair had taken 6 s.
+The fix stays, because the old bug stopped the node. `status` now names the margin.

@@ -128,7 +128,7 @@ final class ClusterDiagnosis {
         addFinding(
             Kind.FILES_DAMAGED,
             node,
-            "has damaged files, which its log names. A database is repaired once as much disk space is free as it uses");
+            "has damaged files, which its log names. A database is repaired once as much disk space is free as it uses, and during writes also its memtables and 48 MiB");
       }
       checkLoops(node, nodeStatus.loops());
       if (nodeStatus.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L) > 0) {
