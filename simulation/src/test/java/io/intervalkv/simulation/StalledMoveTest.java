@@ -9,6 +9,7 @@ import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.metadata.MembershipSettings;
+import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
@@ -19,7 +20,9 @@ import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves without progress must not keep the limits on concurrent moves exhausted. */
 class StalledMoveTest {
@@ -97,6 +100,96 @@ class StalledMoveTest {
     getNode(cluster, 6).start();
 
     cluster.waitUntil("the cancellation", () -> findMove(cluster).orElseThrow().isCancelled());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the source's reply counts as proof that the shard has no leader",
+      withExceptions = AssertionError.class)
+  void keepsTheMoveOfAShardOfWhichOnlyTheIsolatedSourceAnswers() {
+    SimulatedCluster cluster = startStalledMove();
+    long generation = cluster.findLatestMap().orElseThrow().getShard(1).generation();
+
+    blockLinks(cluster, 3, List.of(1, 2));
+    blockLinks(cluster, 4, List.of(1, 2, 6));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(25));
+
+    cluster.waitUntil("a leader", () -> cluster.findLeader(1).isPresent());
+    assertThat(cluster.findLatestMap().orElseThrow().getShard(1).generation())
+        .isEqualTo(generation);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each retry of the drain cancels the balancing moves",
+      withExceptions = AssertionError.class)
+  void keepsBalancingMovesBesideADrainWhoseTargetLacksSpace() {
+    SimulatedCluster cluster =
+        SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(3, 12));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    addNodeWithEndlessCopies(cluster, getNode(cluster, 1).getConfig().zone());
+    drainNode(cluster, 1);
+    cluster.waitForResult(
+        cluster
+            .startClient()
+            .sendMembershipRequest(
+                cluster.findLatestMap().orElseThrow(),
+                new Request.RefuseReplicas(4),
+                Duration.ofSeconds(5)));
+    addNodeWithEndlessCopies(cluster, getNode(cluster, 3).getConfig().zone());
+    cluster.waitUntil("a balancing move", () -> !listShardIds(cluster, 5).isEmpty());
+    List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
+
+    cluster
+        .getScheduler()
+        .advanceTime(Duration.ofSeconds(2 * Request.RefuseReplicas.VALIDITY_SECONDS));
+
+    assertThat(cluster.findLatestMap().orElseThrow().listHostedShards(5)).containsAll(shards);
+  }
+
+  private static void addNodeWithEndlessCopies(SimulatedCluster cluster, String zone) {
+    SimulatedNode node = cluster.addNode(zone, 1);
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.target().equals(node.getMachine())
+                    && frame.message() instanceof PeerFrame.ShardFrame);
+    cluster.waitUntil(
+        "the join", () -> cluster.findLatestMap().orElseThrow().hasNode(cluster.getNodes().size()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "former peers without replicas are never marked as down",
+      withExceptions = AssertionError.class)
+  void reportsANodeAsUpWhoseFormerPeersWereDrainedAndStopped() {
+    SimulatedCluster cluster =
+        startClusterInZones(
+            ClusterConfiguration.DEFAULT
+                .withSize(3, 1)
+                .withMembership(MembershipSettings.DEFAULT.withRebuildDelay(Duration.ofSeconds(4))),
+            List.of("a", "b", "c"));
+    List.of("a", "b", "c").forEach(zone -> cluster.addNode(zone, 1));
+    var partition =
+        new Partition(
+            List.of(getNode(cluster, 3).getMachine()),
+            Stream.of(1, 2, 4, 5, 6).map(nodeId -> getNode(cluster, nodeId).getMachine()).toList(),
+            /* isSymmetric= */ true,
+            /* isLossy= */ true);
+    cluster.getNetwork().addPartition(partition);
+    cluster.waitUntil("the rebuild", () -> listShardIds(cluster, 3).isEmpty());
+    for (int nodeId : List.of(1, 2)) {
+      drainNode(cluster, nodeId);
+      cluster.waitUntil("the end of the drain", () -> listShardIds(cluster, nodeId).isEmpty());
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+      getNode(cluster, nodeId).kill();
+    }
+
+    cluster.getNetwork().removePartition(partition);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(60));
+
+    assertThat(cluster.findLatestMap().orElseThrow().getNode(3).isDown()).isFalse();
   }
 
   /** Shard 1, on nodes 1 to 3, moves to node 6, which they do not reach. Node 4 leads shard 0. */
