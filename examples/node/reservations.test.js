@@ -199,6 +199,82 @@ test('leaves a gateway that cannot reach the cluster', async (context) => {
   assert.deepEqual(await readValues(session, createNames(1)), [undefined]);
 });
 
+/** The mock answers with UNAVAILABLE while `isCutOff` is set, and otherwise with the value `name`. */
+async function startMockGateway(context, name, isCutOff) {
+  const mock = { isCutOff, streamCount: 0, responseBarrier: undefined };
+  mock.address = await startFakeGateway(context, (stream) => {
+    mock.streamCount++;
+    stream.once('data', async () => {
+      await mock.responseBarrier?.();
+      const rows = { rows: [{ data: Buffer.from(name) }] };
+      stream.write(mock.isCutOff ? { error: { code: 'UNAVAILABLE' } } : { rows });
+      stream.end();
+    });
+  });
+  return mock;
+}
+
+function openMockSession(context, mocks, timeoutMs = TIMEOUT_MS) {
+  const session = new Session(mocks.map((mock) => mock.address), { timeoutMs });
+  context.after(() => session.close());
+  return session;
+}
+
+test('returns to a failed gateway only if it reaches the cluster', async (context) => {
+  const first = await startMockGateway(context, 'first', true);
+  const second = await startMockGateway(context, 'second', true);
+  const session = openMockSession(context, [first, second]);
+  await assert.rejects(readValues(session, ['key']), { code: 'UNAVAILABLE' });
+  await assert.rejects(readValues(session, ['key']), { code: 'UNAVAILABLE' });
+
+  second.isCutOff = false;
+  assert.deepEqual(await readValues(session, ['key']), ['second']);
+
+  [first.isCutOff, second.isCutOff] = [false, true];
+  const deadline = Date.now() + TIMEOUT_MS;
+  let values;
+  while (!values && Date.now() < deadline) values = await readValues(session, ['key']).catch(() => {});
+  assert.deepEqual(values, ['first']);
+});
+
+test('a late error of a former gateway does not change the gateway', async (context) => {
+  const first = await startMockGateway(context, 'first', true);
+  const second = await startMockGateway(context, 'second', true);
+  const third = await startMockGateway(context, 'third', false);
+  const session = openMockSession(context, [first, second, third]);
+  first.responseBarrier = async () => {
+    first.responseBarrier = undefined;
+    await assert.rejects(readValues(session, ['key']), { code: 'UNAVAILABLE' });
+    await assert.rejects(readValues(session, ['key']), { code: 'UNAVAILABLE' });
+    second.isCutOff = false;
+  };
+
+  await assert.rejects(readValues(session, ['key']), { code: 'UNAVAILABLE' });
+  assert.deepEqual(await readValues(session, ['key']), ['third']);
+});
+
+test('opens no stream before the first request of a body', async (context) => {
+  const mock = await startMockGateway(context, 'first', false);
+  const session = openMockSession(context, [mock]);
+
+  await session.runTransaction(async (transaction) => {
+    await readValues(session, ['key']); // A stream of the outer body would arrive before this one.
+    assert.equal(mock.streamCount, 1);
+    await transaction.getAllForUpdate(['key']);
+  });
+  assert.equal(mock.streamCount, 2);
+});
+
+test('sends no first request after the timeout', async (context) => {
+  const session = openMockSession(context, [await startMockGateway(context, 'first', false)], 1);
+
+  const result = session.runTransaction(async (transaction) => {
+    await sleep(10);
+    transaction.put('key', '1');
+  });
+  await assert.rejects(result, { code: 'UNAVAILABLE', message: /1 ms expired before the first/ });
+});
+
 for (const trigger of ['close', 'onResolution']) {
   test(`an outcome stays unknown if ${trigger} fails its resolution`, async (context) => {
     const { session: directSession } = openSession(context, standby.address);

@@ -1,5 +1,5 @@
 // A session over one or more gateways, with the retry loop and the handling of unknown outcomes.
-import { X509Certificate } from 'node:crypto';
+import { randomUUID, X509Certificate } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -125,12 +125,14 @@ function isChainValid([authorities, , certificateChain]) {
 
 /** The channel to one gateway. Cancels its calls if the gateway stops answering. */
 class GatewayChannel {
+  hasFailed = false;
   #address;
   #loadCredentials;
   #credentials;
   #client;
   #calls = new Set();
   #isProbing = false;
+  #clusterProbe;
   #timer = setInterval(() => this.#probeGateway(), PROBE_INTERVAL_MS).unref();
 
   constructor(address, loadCredentials) {
@@ -151,10 +153,32 @@ class GatewayChannel {
     return call;
   }
 
+  /** Returns a `Transact` stream and the iterator of its responses. */
+  openStream(deadline) {
+    const stream = this.startCall((client) => client.transact({ deadline }));
+    // The iterator reports errors too, but only while a response is awaited.
+    stream.on('error', () => {});
+    return { stream, responses: stream[Symbol.asyncIterator]() };
+  }
+
+  /** Returns whether the gateway can read a key. Concurrent callers share one read. */
+  probeCluster() {
+    this.#clusterProbe ??= this.#readRandomKey()
+      .catch(() => false)
+      .finally(() => (this.#clusterProbe = undefined));
+    return this.#clusterProbe;
+  }
+
   close() {
     clearInterval(this.#timer);
     this.#calls.clear();
     this.#client.close();
+  }
+
+  async #readRandomKey() {
+    const { stream, responses } = this.openStream(Date.now() + GATEWAY_TIMEOUT_MS);
+    stream.end({ read: { keys: [encodeKey(randomUUID())] } });
+    return (await responses.next()).value?.result === 'rows';
   }
 
   /** A gateway refuses the empty query at once, also while it is overloaded or shuts down. */
@@ -257,19 +281,14 @@ export class Session {
 
   /** Throws StreamBroken only if no attempt of the stream has committed, or ever will. */
   async #runStream(gatewayIndex, body, deadline) {
-    const stream = this.#gateways[gatewayIndex].startCall((client) =>
-      client.transact({ deadline: deadline + DEADLINE_MARGIN_MS }),
-    );
-    // The iterator reports errors too, but only while a response is awaited.
-    stream.on('error', () => {});
-    const responses = stream[Symbol.asyncIterator]();
-    let options = { timeoutMs: Math.max(1, deadline - Date.now()), sessionToken: this.token };
+    let call; // Opened by the first request, because a gateway waits only 10 s for that.
     try {
       for (let retryCount = 0; ; retryCount++) {
         const transaction = new Transaction((request) => {
-          stream.write({ options, retryCount, ...request });
-          options = undefined;
-          return this.#readResponse(gatewayIndex, responses);
+          const options = call ? undefined : this.#createOptions(deadline);
+          call ??= this.#gateways[gatewayIndex].openStream(deadline + DEADLINE_MARGIN_MS);
+          call.stream.write({ options, retryCount, ...request });
+          return this.#readResponse(gatewayIndex, call.responses);
         });
         try {
           const value = await body(transaction);
@@ -280,8 +299,15 @@ export class Session {
         }
       }
     } finally {
-      stream.end(); // Rolls back an attempt that has not committed.
+      call?.stream.end(); // Rolls back an attempt that has not committed.
     }
+  }
+
+  #createOptions(deadline) {
+    const timeoutMs = deadline - Date.now();
+    if (timeoutMs >= 1) return { timeoutMs, sessionToken: this.token };
+    const message = `the timeout of ${this.#timeoutMs} ms expired before the first request`;
+    throw new DatabaseError({ code: 'UNAVAILABLE', message });
   }
 
   async #commitAttempt(transaction) {
@@ -302,9 +328,10 @@ export class Session {
     this.#advanceToken(response.sessionToken);
     if (response.result === 'retry') throw new AttemptAborted(response.retry.reason);
     if (response.result !== 'error') return response;
-    // The gateway may have lost its link to the cluster.
-    if (['UNAVAILABLE', 'OUTCOME_UNKNOWN'].includes(response.error.code)) {
-      await this.#failOver(gatewayIndex);
+    if (response.error.code === 'OUTCOME_UNKNOWN') await this.#selectGateway(gatewayIndex);
+    if (response.error.code === 'UNAVAILABLE') {
+      // The timeout has expired, so slow probes continue in the background.
+      await Promise.race([this.#selectGateway(gatewayIndex), sleep(BACKOFF_MS)]);
     }
     throw new DatabaseError(response.error, response.transactionId);
   }
@@ -313,8 +340,26 @@ export class Session {
     if (token > this.token) this.token = token;
   }
 
+  /**
+   * Leaves a gateway that may have lost its link to the cluster. A slow body or an unavailable shard
+   * causes the same errors, so a gateway that has failed before must first pass a probe.
+   */
+  async #selectGateway(failedIndex) {
+    this.#gateways[failedIndex].hasFailed = true;
+    for (let offset = 1; offset < this.#gateways.length; offset++) {
+      if (this.#gatewayIndex !== failedIndex) return;
+      const index = (failedIndex + offset) % this.#gateways.length;
+      const gateway = this.#gateways[index];
+      const isUsable = !gateway.hasFailed || (await gateway.probeCluster());
+      if (isUsable && this.#gatewayIndex === failedIndex) this.#gatewayIndex = index;
+    }
+  }
+
   async #failOver(failedIndex) {
-    this.#gatewayIndex = (failedIndex + 1) % this.#gateways.length;
+    this.#gateways[failedIndex].hasFailed = true;
+    if (this.#gatewayIndex === failedIndex) {
+      this.#gatewayIndex = (failedIndex + 1) % this.#gateways.length;
+    }
     await sleep(Math.random() * BACKOFF_MS);
   }
 }
