@@ -28,6 +28,9 @@ const CERTIFICATE_REFUSALS = [grpc.status.UNAUTHENTICATED, grpc.status.PERMISSIO
 const { IDLE, CONNECTING, TRANSIENT_FAILURE } = grpc.connectivityState;
 const UNCONNECTED_STATES = [IDLE, CONNECTING, TRANSIENT_FAILURE];
 const PEM_CERTIFICATE = /-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----/g;
+// The OIDs of clientAuth and anyExtendedKeyUsage.
+const CLIENT_KEY_USAGES = ['1.3.6.1.5.5.7.3.2', '2.5.29.37.0'];
+const CLIENT_ROLE = /\bOU=(client|proxy|administrator|node)($| \+ )/m;
 const BACKOFF_MS = 50;
 // Lets the gateway time out first, because its error names the cause.
 const DEADLINE_MARGIN_MS = 1000;
@@ -109,18 +112,24 @@ function createCredentialsLoader(tlsDirectory) {
   };
 }
 
-/** Returns whether the chain leads to an authority at this time. createSsl does not check that. */
-function isChainValid([authorities, , certificateChain]) {
+/** Returns whether the chain authenticates a caller at this time. createSsl does not check that. */
+export function isChainValid([authorities, , certificateChain]) {
   const parseCertificates = (pem) =>
     [...String(pem).matchAll(PEM_CERTIFICATE)].map(([text]) => new X509Certificate(text));
   const isCurrent = ({ validFrom, validTo }) =>
     Date.parse(validFrom) <= Date.now() && Date.now() <= Date.parse(validTo);
-  const chain = parseCertificates(certificateChain);
-  const trusted = parseCertificates(authorities).filter(isCurrent);
-  for (const certificate of chain.filter(isCurrent).reverse()) {
-    if (trusted.some((issuer) => certificate.verify(issuer.publicKey))) trusted.push(certificate);
+  const [holder, ...intermediates] = parseCertificates(certificateChain);
+  if (!holder || !isCurrent(holder) || !CLIENT_ROLE.test(holder.subject)) return false;
+  if (holder.keyUsage?.every((usage) => !CLIENT_KEY_USAGES.includes(usage))) return false;
+  const issuers = new Set(parseCertificates(authorities).filter(isCurrent));
+  // The loop also visits the issuers that it adds, so the intermediates may have any order.
+  for (const { publicKey } of issuers) {
+    if (holder.verify(publicKey)) return true;
+    for (const candidate of intermediates.filter(isCurrent)) {
+      if (candidate.ca && candidate.verify(publicKey)) issuers.add(candidate);
+    }
   }
-  return trusted.includes(chain[0]);
+  return false;
 }
 
 /** The channel to one gateway. Cancels its calls if the gateway stops answering. */

@@ -9,7 +9,7 @@ import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import grpc from '@grpc/grpc-js';
 import protoLoader from '@grpc/proto-loader';
-import { Session } from './session.js';
+import { isChainValid, Session } from './session.js';
 
 const LAUNCHER = fileURLToPath(new URL('../../bin/intervalkv', import.meta.url));
 const { Gateway } = grpc.loadPackageDefinition(
@@ -58,3 +58,27 @@ test('reloads the TLS directory for a new connection, unless it is invalid', asy
   cpSync(rotatedDirectory, tlsDirectory, { recursive: true });
   assert.equal(await sessions[0].resolveOutcome('id'), true);
 });
+
+/** Returns the PEM text of the certificates of test-certificates.pem that `names` lists. */
+function readCertificates(names) {
+  const text = readFileSync(new URL('test-certificates.pem', import.meta.url), 'utf8');
+  const findSection = (name) => text.split('# ').find((section) => section.startsWith(`${name}:`));
+  return names.map((name) => findSection(name) ?? assert.fail(`no certificate ${name}`)).join('');
+}
+
+for (const [isValid, authorities, chain] of [
+  [true, ['root'], ['client', 'lower', 'upper']],
+  [true, ['root'], ['client', 'upper', 'root', 'lower']],
+  [true, ['other-root', 'root'], ['client', 'lower', 'upper']],
+  [true, ['root'], ['administrator']],
+  [false, ['root'], []],
+  [false, ['root'], ['client', 'lower']],
+  [false, ['other-root'], ['client', 'lower', 'upper', 'root']],
+  [false, ['root'], ['leaf-signed', 'administrator']],
+  [false, ['root'], ['server-only']],
+  [false, ['root'], ['monitor']],
+]) {
+  test(`the chain [${chain}] is ${isValid ? 'valid' : 'invalid'} under [${authorities}]`, () => {
+    assert.equal(isChainValid([readCertificates(authorities), '', readCertificates(chain)]), isValid);
+  });
+}
