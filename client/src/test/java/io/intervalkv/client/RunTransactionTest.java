@@ -105,6 +105,25 @@ class RunTransactionTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void rethrowsAnExceptionThatDoesNotHaveTheEarlyAbortAsItsCause() {
+    RuntimeException bodyError = new IllegalStateException("the order was withdrawn");
+    var result =
+        database.runTransactionAsync(
+            transaction ->
+                writeKey(transaction)
+                    .thenCompose(ignored -> transaction.getAsync(KEY_2))
+                    .exceptionally(
+                        error -> {
+                          throw bodyError;
+                        }));
+    takeCall(Request.Read.class, 2)
+        .sendReply(new Reply.Failure(ErrorCode.SNAPSHOT_TOO_OLD, "collected"));
+    assertThatThrownBy(() -> getResult(result)).cause().isSameAs(bodyError);
+    assertThat(bodyRunCount).isEqualTo(1);
+    assertThat(cluster.calls).isEmpty();
+  }
+
+  @Test
   void failsABodyThatNeverCompletes() {
     var timedOut = database.runTransactionAsync(transaction -> new CompletableFuture<String>());
     loop.advanceMillis(10_100);
