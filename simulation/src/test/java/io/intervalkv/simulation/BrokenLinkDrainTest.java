@@ -7,6 +7,7 @@ import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.server.placement.MembershipChanges;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
@@ -65,6 +66,27 @@ class BrokenLinkDrainTest {
 
     assertThat(cluster.getServerEventCount("node_up_reports")).isPositive();
     assertThat(cluster.getServerEventCount("move_learner_removals")).isZero();
+  }
+
+  @Test
+  void isBlockedWithACauseWhileOnlyTheSourceReachesTheTarget() {
+    SimulatedNode target = addTarget();
+    Partition partition = blockLink(cluster.getNodes().getFirst(), target);
+    blockLink(cluster.getNodes().get(1), target);
+    startBlockedDrain();
+
+    sendRequest(new Request.ReportNodeHealth(4, /* isDown= */ true));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
+
+    ClusterMap map = cluster.findLatestMap().orElseThrow();
+    assertThat(map.getNode(4).isDown()).isTrue();
+    assertThat(map.listHostedShards(4)).isEmpty();
+    assertThat(MembershipChanges.findEvacuationError(map, 3, NodeState.DRAINING, List.of()))
+        .contains("2 active nodes would remain");
+
+    cluster.getNetwork().removePartition(partition);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
+    assertThat(cluster.getNodes().get(2).getReplicas()).isEmpty();
   }
 
   private SimulatedNode addTarget() {

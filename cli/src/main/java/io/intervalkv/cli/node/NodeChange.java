@@ -109,8 +109,7 @@ final class NodeChange {
   }
 
   /** The metadata shard checks the map alone, in which a node is down only after a delay. */
-  private static Optional<String> findBlockingCause(
-      ClusterStatus status, int nodeId, NodeState state) {
+  static Optional<String> findBlockingCause(ClusterStatus status, int nodeId, NodeState state) {
     List<ShardInfo> shards = status.map().listHostedShards(nodeId);
     List<Integer> leaderlessIds =
         status.getLeaderlessShardIds().stream()
@@ -143,7 +142,21 @@ final class NodeChange {
     return shards.isEmpty()
         ? Optional.empty()
         : Optional.ofNullable(
-            MembershipChanges.findEvacuationError(status.map(), nodeId, state, unreachableIds));
+                MembershipChanges.findEvacuationError(status.map(), nodeId, state, unreachableIds))
+            .map(cause -> cause + describeRunningDownNode(status));
+  }
+
+  /** Returns a suffix for the advice to restart a node, or "" if no running node is down. */
+  private static String describeRunningDownNode(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(report -> report.status() != null && report.node().isDown())
+        .filter(report -> report.node().state() == NodeState.ACTIVE)
+        .findFirst()
+        .map(
+            report ->
+                "; node %d is running, but is marked as down: repair its links to the other nodes"
+                    .formatted(report.node().nodeId()))
+        .orElse("");
   }
 
   private static Optional<String> findPendingWork(

@@ -44,6 +44,7 @@ final class ClusterDiagnosis {
     NO_FAILURE_TOLERATED(false),
     FILES_DAMAGED(false),
     EMPTY_NODE_UNREACHABLE(false),
+    RUNNING_NODE_DOWN(false),
     NODE_STOPPING(false),
     NODE_DRAINING(false),
     DISK_SPACE_LOW(false),
@@ -116,6 +117,12 @@ final class ClusterDiagnosis {
     }
     NodeDetails nodeStatus = report.status();
     if (nodeStatus != null) {
+      if (node.isDown()) {
+        addFinding(
+            Kind.RUNNING_NODE_DOWN,
+            node,
+            "is running, but is marked as down, and gets no replica. Repair its links to the other nodes");
+      }
       shardIdsByRole.forEach(
           (role, shardIds) ->
               addFinding(

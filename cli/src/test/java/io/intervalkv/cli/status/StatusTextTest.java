@@ -135,6 +135,17 @@ class StatusTextTest {
   }
 
   @Test
+  void warnsOfARunningNodeThatIsMarkedAsDown() {
+    nodes.add(new NodeInfo(200, new NodeAddress("new", 7400), "zone1", 1).withIsDown(true));
+
+    assertThat(formatLines())
+        .anyMatch(
+            line ->
+                line.startsWith(
+                    "warning: node 200 (new:7400, zone zone1) is running, but is marked as down"));
+  }
+
+  @Test
   void isDegradedByBrokenLinkBetweenReplicasOfOneShard() {
     loopsByNodeId.put(7, new LoopDetails(1, false, 0, 0, 0, 0, List.of(8)));
 
