@@ -4,6 +4,10 @@
 
 **Cause.** `MovePlanner.preemptBalancingMoves` runs whenever the target's refusal expires.
 
-**Open.** No fix was tried; a target that has refused could lose the right to preempt. The preemption stays, because a blocked rebuild is worse than a late balancing move.
+**Fix.** The metadata leader remembers the nodes that have refused replicas since the last `node drain` or `node remove`. A drain into one of them cancels no balancing move, and takes the next free slot.
+A rebuild still cancels them on each retry, because a missing replica is worse than a late balancing move.
 
-**Test.** `StalledMoveTest.keepsBalancingMovesBesideADrainWhoseTargetLacksSpace` is expected to fail.
+**Test.** `StalledMoveTest.keepsBalancingMovesBesideADrainWhoseTargetLacksSpace` fails without the fix. It sent one refusal, to a metadata leader that then handed over its leadership; it now repeats the refusal every 2 s, as a node does.
+Two more cases show that a repeated drain request and a rebuild still cancel balancing moves.
+
+**Cost.** After its target has gained space, a drain can wait for running balancing copies, unless the command is repeated. A change of the metadata leader between the last refusal and the retry allows one more cancellation.

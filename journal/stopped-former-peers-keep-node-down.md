@@ -4,6 +4,8 @@
 
 **Cause.** An emptied node reports back only if a former peer reaches it, or if all of them are down. No leader reports a node without replicas as down.
 
-**Open.** No fix was tried; former peers without replicas could leave `MapGossip.peerIds`. The earlier fix stays, because its bug took one fault, and this one takes a fault and two drains.
+**Fix.** An exchange from any node counts if each former peer is down or has no replica. `status` also [warns of a running node that is marked as down](drain-blocked-by-running-node.md).
 
-**Test.** `StalledMoveTest.reportsANodeAsUpWhoseFormerPeersWereDrainedAndStopped` is expected to fail. It passes if the peers keep running.
+**Test.** `StalledMoveTest.reportsANodeAsUpWhoseFormerPeersWereDrainedAndStopped` fails without the fix.
+
+**Cost.** An empty node behind a firewall can report back once its former peers are drained. A move into it then waits for one rebuild delay, as after its restart.

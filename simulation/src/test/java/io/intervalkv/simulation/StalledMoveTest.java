@@ -103,14 +103,28 @@ class StalledMoveTest {
   }
 
   @Test
+  void keepsTheMoveOfAShardOfWhichOnlyADownSourceAnswers() {
+    assertMoveSurvivesIsolatedSource(/* isSourceDown= */ true);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "the source's reply counts as proof that the shard has no leader",
+      value = "until the source is down, its reply counts as proof that the shard has no leader",
       withExceptions = AssertionError.class)
   void keepsTheMoveOfAShardOfWhichOnlyTheIsolatedSourceAnswers() {
+    assertMoveSurvivesIsolatedSource(/* isSourceDown= */ false);
+  }
+
+  private static void assertMoveSurvivesIsolatedSource(boolean isSourceDown) {
     SimulatedCluster cluster = startStalledMove();
     long generation = cluster.findLatestMap().orElseThrow().getShard(1).generation();
 
     blockLinks(cluster, 3, List.of(1, 2));
+    if (isSourceDown) {
+      // The source may report back for 15 s after the last exchange with a peer.
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(16));
+      sendRequest(cluster, new Request.ReportNodeHealth(3, /* isDown= */ true));
+    }
     blockLinks(cluster, 4, List.of(1, 2, 6));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(25));
 
@@ -120,31 +134,100 @@ class StalledMoveTest {
   }
 
   @Test
+  void drainsBesideMovesOfWhichOnlyTheSourceRuns() {
+    assertDrainEndsBesideDeadTarget(List.of(1, 2, 10));
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "each retry of the drain cancels the balancing moves",
+      value = "no leader reports the target as down, and no member answers the probe",
       withExceptions = AssertionError.class)
+  void drainsBesideMovesOfWhichNoMemberRuns() {
+    assertDrainEndsBesideDeadTarget(List.of(1, 2, 3, 10));
+  }
+
+  /** The shards of nodes 1 to 3 move to node 10. Node 6 can drain into node 9 or node 10. */
+  private static void assertDrainEndsBesideDeadTarget(List<Integer> deadNodeIds) {
+    SimulatedCluster cluster =
+        startClusterInZones(
+            ClusterConfiguration.DEFAULT
+                .withSize(9, 18)
+                .withMembership(MembershipSettings.DEFAULT.withRebuildDelay(Duration.ofSeconds(4))),
+            List.of("a", "b", "c", "a", "b", "c", "a", "b", "c"));
+    addNodeWithEndlessCopies(cluster, "c");
+    drainNode(cluster, 3);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+    assertThat(listShardIds(cluster, 10)).hasSize(2).isSubsetOf(listShardIds(cluster, 3));
+    deadNodeIds.forEach(nodeId -> getNode(cluster, nodeId).kill());
+
+    drainNode(cluster, 6);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(60));
+
+    assertThat(listShardIds(cluster, 6)).isEmpty();
+  }
+
+  @Test
   void keepsBalancingMovesBesideADrainWhoseTargetLacksSpace() {
+    SimulatedCluster cluster = startRefusedDrain();
+    List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
+
+    waitForEndOfRefusal(cluster);
+
+    assertThat(cluster.findLatestMap().orElseThrow().listHostedShards(5)).containsAll(shards);
+  }
+
+  @Test
+  void cancelsBalancingMovesIfARefusedDrainIsRequestedAgain() {
+    SimulatedCluster cluster = startRefusedDrain();
+    List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
+
+    drainNode(cluster, 1);
+    waitForEndOfRefusal(cluster);
+
+    assertThat(shards).anyMatch(shard -> hasShardChanged(cluster, shard));
+  }
+
+  @Test
+  void cancelsBalancingMovesForARebuildWhoseTargetHasRefused() {
+    SimulatedCluster cluster = startRefusedDrain();
+    List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
+
+    getNode(cluster, 1).kill();
+    sendRequest(cluster, new Request.ReportNodeHealth(1, /* isDown= */ true));
+    waitForEndOfRefusal(cluster);
+
+    assertThat(shards).anyMatch(shard -> hasShardChanged(cluster, shard));
+  }
+
+  private static boolean hasShardChanged(SimulatedCluster cluster, ShardInfo shard) {
+    return cluster.findLatestMap().orElseThrow().getShard(shard.shardId()).generation()
+        > shard.generation();
+  }
+
+  /**
+   * Node 4 refuses the replicas of the draining node 1, and node 5 is the target of balancing
+   * moves.
+   */
+  private static SimulatedCluster startRefusedDrain() {
     SimulatedCluster cluster =
         SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(3, 12));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
     addNodeWithEndlessCopies(cluster, getNode(cluster, 1).getConfig().zone());
     drainNode(cluster, 1);
-    cluster.waitForResult(
-        cluster
-            .startClient()
-            .sendMembershipRequest(
-                cluster.findLatestMap().orElseThrow(),
-                new Request.RefuseReplicas(4),
-                Duration.ofSeconds(5)));
+    // A node repeats its refusal, which thereby reaches the next metadata leader too.
+    for (int index = 0; index < 5; index++) {
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+      sendRequest(cluster, new Request.RefuseReplicas(4));
+    }
     addNodeWithEndlessCopies(cluster, getNode(cluster, 3).getConfig().zone());
     cluster.waitUntil("a balancing move", () -> !listShardIds(cluster, 5).isEmpty());
-    List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
+    return cluster;
+  }
 
+  private static void waitForEndOfRefusal(SimulatedCluster cluster) {
     cluster
         .getScheduler()
         .advanceTime(Duration.ofSeconds(2 * Request.RefuseReplicas.VALIDITY_SECONDS));
-
-    assertThat(cluster.findLatestMap().orElseThrow().listHostedShards(5)).containsAll(shards);
   }
 
   private static void addNodeWithEndlessCopies(SimulatedCluster cluster, String zone) {
@@ -160,9 +243,6 @@ class StalledMoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "former peers without replicas are never marked as down",
-      withExceptions = AssertionError.class)
   void reportsANodeAsUpWhoseFormerPeersWereDrainedAndStopped() {
     SimulatedCluster cluster =
         startClusterInZones(
@@ -221,10 +301,13 @@ class StalledMoveTest {
   }
 
   private static void drainNode(SimulatedCluster cluster, int nodeId) {
+    sendRequest(cluster, new Request.SetNodeState(nodeId, NodeState.DRAINING));
+  }
+
+  private static void sendRequest(SimulatedCluster cluster, Request.MembershipRequest request) {
     ClusterMap map = cluster.findLatestMap().orElseThrow();
-    var drain = new Request.SetNodeState(nodeId, NodeState.DRAINING);
     cluster.waitForResult(
-        cluster.startClient().sendMembershipRequest(map, drain, Duration.ofSeconds(5)));
+        cluster.startClient().sendMembershipRequest(map, request, Duration.ofSeconds(5)));
   }
 
   private static void blockLinks(SimulatedCluster cluster, int nodeId, List<Integer> peerIds) {

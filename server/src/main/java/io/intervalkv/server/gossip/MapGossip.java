@@ -109,7 +109,7 @@ public final class MapGossip {
 
   /**
    * Returns whether this node has accepted an exchange from a peer recently, or has just started.
-   * If no peer is up, any other node counts.
+   * If each peer is down or has no replica, any other node counts.
    */
   public boolean isReachable() {
     return loop.getMonotonicNanos() - lastAcceptNanos < REACHABILITY_INTERVAL_COUNT * intervalNanos;
@@ -119,7 +119,7 @@ public final class MapGossip {
   public ConnectionListener acceptConnection(int senderNodeId, Connection connection) {
     // A contact can be another name of this node.
     if (senderNodeId != nodeId
-        && (peerIds.contains(senderNodeId) || peerIds.stream().allMatch(this::isNodeDown))) {
+        && (peerIds.contains(senderNodeId) || peerIds.stream().allMatch(this::isNodeDownOrEmpty))) {
       lastAcceptNanos = loop.getMonotonicNanos();
     }
     Exchange exchange = new Exchange(false, () -> {});
@@ -144,6 +144,11 @@ public final class MapGossip {
 
   private boolean isNodeDown(int id) {
     return map.getNode(id).isDown();
+  }
+
+  /** No leader reports a node without replicas as down, so the map does not show if it runs. */
+  private boolean isNodeDownOrEmpty(int id) {
+    return isNodeDown(id) || map.listHostedShards(id).isEmpty();
   }
 
   private List<NodeAddress> listSuccessors(ClusterMap ofMap) {

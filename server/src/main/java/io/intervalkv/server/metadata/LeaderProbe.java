@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the data shards that have a running move but no leader. The map does not show them all: a
@@ -30,6 +31,7 @@ final class LeaderProbe {
   private final LoopContext context;
   private final Consumer<ShardInfo> timeoutListener;
   private Map<Integer, Long> generationsByShardId = Map.of();
+  private @Nullable ClusterMap map;
 
   LeaderProbe(LoopContext context, Consumer<ShardInfo> timeoutListener) {
     this.context = context;
@@ -38,6 +40,7 @@ final class LeaderProbe {
 
   /** Probes exactly the shards with a running move in {@code map}, each until it is reported. */
   void applyMap(ClusterMap map) {
+    this.map = map;
     Map<Integer, Long> newGenerations = new HashMap<>();
     for (ShardInfo shard : map.getDataShards()) {
       ReplicaMove move = shard.move();
@@ -90,11 +93,14 @@ final class LeaderProbe {
       // Precedes the deadline of the probe, which then has time to use a restored link.
       long deadlineNanos = context.getEventLoop().getMonotonicNanos() + TIMEOUT_NANOS / 4;
       for (int endpoint : shard.listMembers()) {
-        context.sendToNode(
-            Endpoints.getNodeId(endpoint),
-            new Request.GetClusterMap(),
-            deadlineNanos,
-            memberHandler);
+        // A member that is down may itself have no link to the leader.
+        if (!Objects.requireNonNull(map).getHost(endpoint).isDown()) {
+          context.sendToNode(
+              Endpoints.getNodeId(endpoint),
+              new Request.GetClusterMap(),
+              deadlineNanos,
+              memberHandler);
+        }
       }
     }
 

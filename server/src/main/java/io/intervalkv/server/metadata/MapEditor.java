@@ -17,6 +17,7 @@ import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,6 +72,9 @@ final class MapEditor {
   /** Whether one of the three fields above has changed since the start of the last plan. */
   private boolean hasInputChanged;
 
+  /** The nodes that have refused replicas since the last {@link Request.SetNodeState}. */
+  private final Set<Integer> retriedTargetIds = new HashSet<>();
+
   /** Answers the requests of the entry in flight, if there is one. */
   private @Nullable Runnable commitTask;
 
@@ -110,6 +114,7 @@ final class MapEditor {
     if (request instanceof Request.RefuseReplicas refusal) {
       startPeriod(
           refusalEndNanosByNodeId, refusal.nodeId(), Request.RefuseReplicas.VALIDITY_SECONDS);
+      retriedTargetIds.add(refusal.nodeId());
       responder.sendReply(new Reply.MapReply(committedMap));
       return;
     }
@@ -119,6 +124,7 @@ final class MapEditor {
     // Only a change of state can be undone: by an earlier one, or by the join of a removed node.
     if (request instanceof Request.SetNodeState) {
       nonces.recordChange(0);
+      retriedTargetIds.clear();
     }
     waitingRequests.add(new PendingRequest(request, responder));
     if (!isBusy) {
@@ -181,12 +187,15 @@ final class MapEditor {
     List<PendingRequest> requests = waitingRequests;
     waitingRequests = new ArrayList<>();
     Set<Integer> refusingNodeIds = Set.copyOf(refusalEndNanosByNodeId.keySet());
+    Set<Integer> retriedNodeIds = Set.copyOf(retriedTargetIds);
     Set<Integer> gracePeriodNodeIds = Set.copyOf(graceEndNanosByNodeId.keySet());
     List<ShardInfo> stalledShards = leaderlessShards;
     leaderlessShards = new ArrayList<>();
     hasInputChanged = false;
     executor.submit(
-        () -> computePlan(base, requests, refusingNodeIds, gracePeriodNodeIds, stalledShards),
+        () ->
+            computePlan(
+                base, requests, refusingNodeIds, retriedNodeIds, gracePeriodNodeIds, stalledShards),
         plan -> proposePlan(plan, requests));
   }
 
@@ -194,6 +203,7 @@ final class MapEditor {
       ClusterMap base,
       List<PendingRequest> requests,
       Set<Integer> refusingNodeIds,
+      Set<Integer> retriedNodeIds,
       Set<Integer> gracePeriodNodeIds,
       List<ShardInfo> stalledShards) {
     MapDraft draft = new MapDraft(base);
@@ -209,7 +219,8 @@ final class MapEditor {
                     (node.isDown() ? gracePeriodNodeIds : refusingNodeIds).contains(node.nodeId()))
             .map(NodeInfo::nodeId)
             .collect(Collectors.toSet());
-    PlacementPlanner.planChanges(draft, settings.maxMovesPerNode(), excludedNodeIds);
+    PlacementPlanner.planChanges(
+        draft, settings.maxMovesPerNode(), excludedNodeIds, retriedNodeIds);
     ClusterMap map = draft.buildMap();
     return new Plan(
         map, map.getEpoch() > base.getEpoch() ? map.encodeToBytes() : EMPTY_COMMAND, refusals);

@@ -32,7 +32,10 @@ final class MovePlanner {
     this.layout = new Layout(draft);
   }
 
-  void startMoves(Predicate<NodeInfo> isValidSource, Predicate<NodeInfo> isValidTarget) {
+  void startMoves(
+      Predicate<NodeInfo> isValidSource,
+      Predicate<NodeInfo> isValidTarget,
+      Set<Integer> retriedTargetIds) {
     draft.listShards().forEach(this::countMove);
     Set<Integer> visitedShardIds = new HashSet<>();
     for (Step step : GoalPlanner.listSteps(draft, isValidTarget)) {
@@ -49,7 +52,9 @@ final class MovePlanner {
       List<Predicate<RunningMove>> limits =
           List.of(
               move -> move.targetId == step.target().nodeId(), move -> move.senderId == senderId);
-      if (!draft.getHost(step.source()).isAvailable()) {
+      NodeInfo source = draft.getHost(step.source());
+      if (source.isDown()
+          || (!source.isAvailable() && !retriedTargetIds.contains(step.target().nodeId()))) {
         preemptBalancingMoves(shard, limits);
       }
       if (shard.move() == null

@@ -18,7 +18,7 @@ public final class PlacementPlanner {
 
   /** Plans for a cluster in which no node refuses replicas. */
   public static void planChanges(MapDraft draft, int maxMovesPerNode) {
-    planChanges(draft, maxMovesPerNode, Set.of());
+    planChanges(draft, maxMovesPerNode, Set.of(), Set.of());
   }
 
   /**
@@ -26,16 +26,22 @@ public final class PlacementPlanner {
    *
    * @param refusingNodeIds the nodes that cannot be the target of a move at present. One that is
    *     down may still report back, and so keeps its replicas and its incoming drains and rebuilds.
+   * @param retriedTargetIds the nodes that have refused replicas before. A drain into one cancels
+   *     no balancing move, because it may fail and start again indefinitely.
    */
   public static void planChanges(
-      MapDraft draft, int maxMovesPerNode, Set<Integer> refusingNodeIds) {
+      MapDraft draft,
+      int maxMovesPerNode,
+      Set<Integer> refusingNodeIds,
+      Set<Integer> retriedTargetIds) {
     Predicate<NodeInfo> isValidTarget =
         node -> node.isAvailable() && !refusingNodeIds.contains(node.nodeId());
     Predicate<NodeInfo> mayReportBack =
         node -> node.isDown() && refusingNodeIds.contains(node.nodeId());
     cancelMoves(draft, isValidTarget, mayReportBack);
     removeEmptyNodes(draft);
-    new MovePlanner(draft, maxMovesPerNode).startMoves(mayReportBack.negate(), isValidTarget);
+    new MovePlanner(draft, maxMovesPerNode)
+        .startMoves(mayReportBack.negate(), isValidTarget, retriedTargetIds);
     List<ShardInfo> shards = draft.listShards();
     assignLeaders(draft, shards.subList(0, 1));
     assignLeaders(draft, shards.subList(1, shards.size()));

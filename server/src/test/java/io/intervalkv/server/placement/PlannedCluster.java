@@ -65,7 +65,7 @@ final class PlannedCluster {
   boolean runStep() {
     ClusterMap previous = map;
     MapDraft draft = new MapDraft(map);
-    PlacementPlanner.planChanges(draft, MAX_MOVES_PER_NODE, refusingNodeIds);
+    PlacementPlanner.planChanges(draft, MAX_MOVES_PER_NODE, refusingNodeIds, Set.of());
     map = draft.buildMap();
     boolean isActive = map.getEpoch() > previous.getEpoch();
     draft = new MapDraft(map);

@@ -63,7 +63,8 @@ class RefusingNodeTest {
   }
 
   private static List<ReplicaMove> planMoves(MapDraft draft, Set<Integer> refusingNodeIds) {
-    PlacementPlanner.planChanges(draft, PlannedCluster.MAX_MOVES_PER_NODE, refusingNodeIds);
+    PlacementPlanner.planChanges(
+        draft, PlannedCluster.MAX_MOVES_PER_NODE, refusingNodeIds, Set.of());
     return draft.listShards().stream().map(ShardInfo::move).filter(Objects::nonNull).toList();
   }
 }
