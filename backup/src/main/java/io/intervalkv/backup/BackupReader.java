@@ -21,6 +21,7 @@ public final class BackupReader {
   private final Manifest manifest;
   private final TransferSettings settings;
   private final List<VerifiedChecksums> verifiedChecksums;
+  private volatile boolean hasApplicationRows;
 
   BackupReader(Path directory, TransferSettings settings) throws IOException {
     this.directory = directory;
@@ -59,7 +60,17 @@ public final class BackupReader {
     visitBlocks(
         "verification",
         new long[manifest.files().size()],
-        (fileIndex, _, block) -> verifiedChecksums.get(fileIndex).addChecksum(block.checksum()));
+        (fileIndex, _, block) -> {
+          verifiedChecksums.get(fileIndex).addChecksum(block.checksum());
+          if (block.rows().stream().anyMatch(row -> !row.key().isInReservedNamespace())) {
+            hasApplicationRows = true;
+          }
+        });
+  }
+
+  /** Returns whether {@link #verifyFiles} has read a row outside the reserved namespaces. */
+  boolean hasApplicationRows() {
+    return hasApplicationRows;
   }
 
   /**

@@ -2,11 +2,13 @@ package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.ReadView;
 import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Writes the rows of a JSON Lines file, after it has checked all lines. */
@@ -30,7 +32,8 @@ public final class Import {
 
   /**
    * The last line of a key wins. With {@link TransferSettings#isResumeAllowed}, it only continues
-   * the import of the same content, and never starts one.
+   * the import of the same content, and never starts one. If that import is complete, it succeeds
+   * only if the cluster's rows are those that {@code policy} would leave.
    */
   public static TransferResult importRows(
       Database database, Path file, ExistingRowPolicy policy, TransferSettings settings)
@@ -48,18 +51,26 @@ public final class Import {
     if (job.equals(newJob)
         && policy == ExistingRowPolicy.REFUSE
         && input.namespaces().mayHaveRows(database)) {
-      checkExistingRows(database, input, settings);
+      // Each batch repeats the check when it commits.
+      compareRows(database, input, ImportWriter::checkBatch, settings);
     }
     BatchWriter writer = new BatchWriter(database, settings, job.runId());
+    if (!job.equals(newJob)
+        && Retries.runTransaction(database, settings, view -> ImportJobs.isComplete(view, job))) {
+      writer.deleteProgress();
+      // The record may be that of an earlier import: a run that dies before startJob leaves none.
+      compareRows(
+          database,
+          input,
+          (view, batch) -> ImportWriter.checkImportedBatch(view, batch, policy),
+          settings);
+      settings.log().accept("the import was already complete, so nothing was written");
+      return input.result();
+    }
     try {
       if (job.equals(newJob)) {
         Retries.runTransaction(
             database, settings, transaction -> ImportJobs.startJob(transaction, job));
-      } else if (Retries.runTransaction(
-          database, settings, view -> ImportJobs.isComplete(view, job))) {
-        settings.log().accept("the import was already complete, so nothing was written");
-        writer.deleteProgress();
-        return input.result();
       } else {
         settings.log().accept("resuming the " + job.describeJob());
       }
@@ -104,9 +115,12 @@ public final class Import {
     new BatchWriter(database, settings, job.runId()).deleteProgress();
   }
 
-  /** Refuses an import before its first write. Each batch repeats the check when it commits. */
-  private static void checkExistingRows(
-      Database database, CheckedFile input, TransferSettings settings)
+  /** Passes each batch of {@code input} to {@code batchCheck}, within the rate limits of reads. */
+  private static void compareRows(
+      Database database,
+      CheckedFile input,
+      BiConsumer<ReadView, Batch> batchCheck,
+      TransferSettings settings)
       throws IOException, InterruptedException {
     Throttle throttle = Throttle.createForReads(database, settings);
     ImportBatchRunner.BatchHandler handler =
@@ -116,7 +130,7 @@ public final class Import {
               batch.rows().stream().mapToLong(row -> row.key().getSizeBytes()).sum());
           ReadMeter meter = new ReadMeter(batch);
           try {
-            meter.runTransaction(database, settings, view -> ImportWriter.checkBatch(view, batch));
+            meter.runTransaction(database, settings, view -> batchCheck.accept(view, batch));
           } finally {
             throttle.reserveBatch(0, meter.getByteCount(), System.nanoTime());
           }

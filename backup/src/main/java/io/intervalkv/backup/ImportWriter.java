@@ -52,6 +52,24 @@ final class ImportWriter {
   }
 
   /**
+   * Throws if a key of {@code batch} is absent, or has a value that {@code policy} does not keep.
+   */
+  static void checkImportedBatch(ReadView view, Batch batch, ExistingRowPolicy policy) {
+    Map<Key, Value> values = collectValues(batch);
+    for (VersionedValue row : view.getAllVersioned(List.copyOf(values.keySet()))) {
+      Value value = row.typedValue();
+      if (value == null
+          || (policy != ExistingRowPolicy.SKIP && !value.equals(values.get(row.key())))) {
+        throw new ConflictException(
+            "the cluster has no incomplete import of this content, and nothing was written; an earlier one is complete, but the key %s %s; to import the file again, omit --resume"
+                .formatted(
+                    PrintableText.abbreviateKey(row.key()),
+                    value == null ? "is absent" : "has another value than in the file"));
+      }
+    }
+  }
+
+  /**
    * Throws unless the policy can continue the job from {@code positions}. Release 0.1.0 stored no
    * key lists, so its rows cannot be told from those of applications.
    */

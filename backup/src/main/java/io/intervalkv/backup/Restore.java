@@ -3,6 +3,7 @@ package io.intervalkv.backup;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.RestoreInProgressException;
+import io.intervalkv.client.tooling.RestoreRefusedException;
 import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.message.RestoreRecord;
@@ -37,6 +38,11 @@ public final class Restore {
                 settings, () -> run.beginWriting(backupId, path, isResumeAllowed));
         BatchWriter writer = createWriter(database, settings, record);
         if (record.phase() == Phase.COMPLETE) {
+          // A later restore that died before its lock has left no record.
+          if (isClusterEmpty(run, backupId, settings) && reader.hasApplicationRows()) {
+            throw new TransferException(
+                "the cluster has no incomplete restore, and nothing was written; an earlier restore of this backup is complete, but all its rows were deleted; to restore it again, omit --resume");
+          }
           settings.log().accept("the restore was already complete, so nothing was written");
         } else {
           writeBlocks(reader, writer);
@@ -72,6 +78,20 @@ public final class Restore {
       throw TransferException.createIncompleteAbandonment("restore", exception);
     } catch (TransferException exception) {
       throw convertLockRefusal(exception);
+    }
+  }
+
+  private static boolean isClusterEmpty(RestoreRun run, String backupId, TransferSettings settings)
+      throws InterruptedException {
+    try {
+      Retries.awaitWithRetries(
+          settings, () -> run.checkCluster(backupId, /* isResumeAllowed= */ false));
+      return true;
+    } catch (TransferException exception) {
+      if (exception.getCause() instanceof RestoreRefusedException) {
+        return false;
+      }
+      throw exception;
     }
   }
 

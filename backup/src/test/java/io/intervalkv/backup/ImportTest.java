@@ -124,13 +124,38 @@ class ImportTest extends ClusterFixture {
     deleteRow(LAST_KEY);
     Map<Key, Long> versions = readVersions(database);
 
-    assertThat(Import.importRows(database, file, OVERWRITE, RESUMING).rowCount())
-        .isEqualTo(ROWS.size());
+    for (ExistingRowPolicy policy : ExistingRowPolicy.values()) {
+      assertThatThrownBy(() -> Import.importRows(database, file, policy, RESUMING))
+          .hasMessageContainingAll("2999", "is absent", "omit --resume");
+    }
     Files.writeString(file, "\n", StandardOpenOption.APPEND);
     assertThatThrownBy(() -> Import.importRows(database, file, OVERWRITE, RESUMING))
         .hasMessageContaining("without --resume");
 
     assertThat(readVersions(database)).isEqualTo(versions);
+  }
+
+  @Test
+  void reportsCompleteImportOnlyWhileRowsMatchTheFile() throws Exception {
+    List<Row> rows =
+        IntStream.range(0, 3000).mapToObj(index -> createRow(index % 2000, index)).toList();
+    Path file = writeFile(rows);
+    Import.importRows(database, file, REFUSE, STARTING);
+    for (ExistingRowPolicy policy : ExistingRowPolicy.values()) {
+      assertThat(Import.importRows(database, file, policy, RESUMING).rowCount()).isEqualTo(3000);
+    }
+    // This is the value of a superseded line.
+    writeCounters(database, collectCounters(List.of(rows.get(777))));
+    Map<Key, Long> versions = readVersions(database);
+
+    for (ExistingRowPolicy policy : List.of(REFUSE, OVERWRITE)) {
+      assertThatThrownBy(() -> Import.importRows(database, file, policy, RESUMING))
+          .hasMessageContainingAll("777", "another value", "omit --resume");
+    }
+    assertThat(Import.importRows(database, file, SKIP, RESUMING).rowCount()).isEqualTo(3000);
+
+    assertThat(readVersions(database)).isEqualTo(versions);
+    assertNoProgressRows();
   }
 
   @Test

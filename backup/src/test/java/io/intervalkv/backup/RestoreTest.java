@@ -90,6 +90,23 @@ class RestoreTest extends ClusterFixture {
   }
 
   @Test
+  void reportsNoEarlierRestoreAfterAllItsRowsWereDeleted() throws Exception {
+    Map<Key, Long> rows = Map.of(Key.of("booking"), 1L);
+    writeCounters(database, rows);
+    Backup.createBackup(database, directory, TIMEOUT, STARTING);
+    deleteRow(Key.of("booking"));
+    restoreBackup(directory, STARTING);
+    deleteRow(Key.of("booking"));
+
+    assertThatThrownBy(() -> restoreBackup(directory, RESUMING))
+        .hasMessageContaining("omit --resume");
+    assertThat(readCounters()).isEmpty();
+
+    restoreBackup(directory, STARTING);
+    assertThat(readCounters()).isEqualTo(rows);
+  }
+
+  @Test
   void replaysARequestThatWasRepeatedBeforeAndDuringTheRestore() throws Exception {
     try (EmbeddedCluster source = EmbeddedCluster.start(1, 1);
         Database session = source.connect()) {
