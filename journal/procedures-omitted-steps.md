@@ -1,14 +1,13 @@
-# Two procedures omitted a step
+# The procedure for a leaked key omitted a step
 
-**Found by** an independent tester, who followed them as written.
+**Found by** an independent tester, who followed it as written. The omitted holder's session through a proxy still committed.
 
-| Procedure | Symptom | Cause | Fix |
-|---|---|---|---|
-| A leaked key | The omitted holder's session through a proxy still committed | Only nodes and gateways were restarted | The step restarts proxies too |
-| A restore after a lost majority | A node of the new cluster started empty before its peers, and joined the old cluster | A machine that was down had kept its directory, and started again. Its map listed the node's address | That directory is moved before the machine's network returns |
+**Cause.** Only nodes and gateways were restarted.
 
-An empty node whose contacts are all down cannot tell the old cluster from its own: both list its address, and its flags name no cluster.
+**Fix.** The step restarts proxies too.
 
-**Test.** No code changed, so none in CI. The tester's scripts pass with a restart of the proxy, and without the old member.
+**Test.** No code changed, so none in CI. The tester's script passes with a restart of the proxy.
 
-**Cost.** One more step in each procedure.
+**Cost.** One more step.
+
+The procedure for a lost majority showed [another bug](empty-node-joins-former-cluster.md).

@@ -20,7 +20,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code init}, and restarts nodes on empty disks. */
 class FormationTest {
@@ -137,6 +139,82 @@ class FormationTest {
     laterNode.start();
 
     waitForMembers(clusterId);
+  }
+
+  @Test
+  void findsEmptyInitialNodesThatStartOneByOne() {
+    long clusterId = formCluster();
+    addLaterNode();
+    nodes.forEach(SimulatedNode::wipeDisk);
+
+    for (SimulatedNode node : nodes) {
+      node.start();
+      scheduler.advanceTime(OBSERVATION_PERIOD);
+    }
+
+    waitForMembers(clusterId);
+  }
+
+  @Test
+  void rejoinsServingClusterWhileItsOnlyContactIsDown() {
+    long clusterId = formCluster();
+    SimulatedNode contact = addLaterNode();
+    contact.kill();
+
+    restartEmpty(2, new ClusterSource.Join(List.of(contact.getConfig().advertisedAddress())));
+
+    waitForMembers(clusterId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, false", "2, true"})
+  void ignoresMemberOfFormerCluster(int nodeIndex, boolean hasJoinFlag) {
+    long clusterId = replaceClusterBesideFormerMember();
+    nodes.forEach(SimulatedNode::kill);
+    ClusterSource source =
+        hasJoinFlag ? new ClusterSource.Join(addresses) : new ClusterSettings(addresses, 3);
+
+    restartEmpty(nodeIndex, source);
+    scheduler.advanceTime(OBSERVATION_PERIOD);
+    assertThat(nodes.get(nodeIndex).listMaps()).isEmpty();
+    nodes.stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+    waitForMembers(clusterId);
+
+    restartEmpty(nodeIndex, source);
+    waitForMembers(clusterId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Its flags name no cluster, and the former map lists none of its contacts",
+      withExceptions = AssertionError.class)
+  void ignoresFormerClusterThatListsNoContact() {
+    replaceClusterBesideFormerMember();
+    nodes.forEach(SimulatedNode::kill);
+
+    restartEmpty(2, new ClusterSource.Join(List.of(new NodeAddress("node5", 7400))));
+    scheduler.advanceTime(OBSERVATION_PERIOD);
+
+    assertThat(nodes.get(2).listMaps()).isEmpty();
+  }
+
+  /** Forms a second cluster while a later node of the first is down, and returns the second id. */
+  private long replaceClusterBesideFormerMember() {
+    formCluster();
+    SimulatedNode formerMember = addLaterNode();
+    formerMember.kill();
+    nodes.forEach(SimulatedNode::wipeDisk);
+    nodes.forEach(SimulatedNode::start);
+    long clusterId = cluster.waitForResult(runInit(addresses));
+    waitForMembers(clusterId);
+    formerMember.start();
+    return clusterId;
+  }
+
+  private SimulatedNode addLaterNode() {
+    SimulatedNode laterNode = cluster.addNode("zone1", 1);
+    cluster.waitUntil("the join", laterNode::isRecovered);
+    return laterNode;
   }
 
   private long formCluster() {

@@ -1,5 +1,6 @@
 package io.intervalkv.server.formation;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -7,12 +8,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the polls of an unformatted node, and keeps the reports of the current round. The founder
@@ -44,6 +48,9 @@ final class PollSchedule {
 
   /** The polled members that are not configured contacts, oldest first. */
   private final Deque<PolledNode> discoveredNodes = new ArrayDeque<>();
+
+  /** The nodes whose latest report had no cluster. It outlasts rounds and rotations. */
+  private final Set<NodeAddress> unformattedAddresses = new HashSet<>();
 
   private long nextRotationNanos;
   private long roundId;
@@ -99,7 +106,8 @@ final class PollSchedule {
   }
 
   /**
-   * Keeps {@code report} and returns true if it belongs to the current round.
+   * Keeps {@code report} and returns true if it belongs to the current round, and is not that of a
+   * former cluster.
    *
    * @throws NodeStartupException if another node has reported another cluster in this round
    */
@@ -109,22 +117,67 @@ final class PollSchedule {
     }
     sender.roundReport = report;
     KnownCluster cluster = report.cluster();
-    if (cluster != null) {
-      streamNodes().forEach(other -> verifyClusterId(sender, cluster.map().getClusterId(), other));
-      if (firstClusterReportNanos.isEmpty()) {
-        firstClusterReportNanos = OptionalLong.of(loop.getMonotonicNanos());
-      }
+    if (cluster == null) {
+      unformattedAddresses.add(sender.address);
+      return true;
+    }
+    unformattedAddresses.remove(sender.address);
+    if (isInFormerCluster(sender)) {
+      return false;
+    }
+    streamNodes()
+        .filter(other -> !isInFormerCluster(other))
+        .forEach(other -> verifyClusterId(sender, cluster.map().getClusterId(), other));
+    if (firstClusterReportNanos.isEmpty()) {
+      firstClusterReportNanos = OptionalLong.of(loop.getMonotonicNanos());
     }
     return true;
   }
 
+  /**
+   * Returns whether {@code map} may be that of a former cluster at the same addresses: none of the
+   * {@code contacts} has reported its cluster, and one that it lists may hold another.
+   */
+  boolean mayBeFormerCluster(ClusterMap map, List<NodeAddress> contacts) {
+    return polledNodes.stream()
+            .map(PollSchedule::findReportedMap)
+            .noneMatch(other -> other != null && other.getClusterId() == map.getClusterId())
+        && contacts.stream()
+            .filter(address -> !address.equals(localNode.address()))
+            .filter(address -> !unformattedAddresses.contains(address))
+            .anyMatch(address -> map.findNode(address).isPresent());
+  }
+
+  /**
+   * Returns whether {@code node} is no contact, and its map lists a contact that now belongs to
+   * another cluster with the local address.
+   */
+  private boolean isInFormerCluster(PolledNode node) {
+    ClusterMap map = findReportedMap(node);
+    if (map == null || !discoveredNodes.contains(node)) {
+      return false;
+    }
+    return polledNodes.stream()
+        .filter(contact -> map.findNode(contact.address).isPresent())
+        .map(PollSchedule::findReportedMap)
+        .anyMatch(
+            other ->
+                other != null
+                    && other.getClusterId() != map.getClusterId()
+                    && other.findNode(localNode.address()).isPresent());
+  }
+
+  private static @Nullable ClusterMap findReportedMap(PolledNode node) {
+    KnownCluster cluster = node.roundReport == null ? null : node.roundReport.cluster();
+    return cluster == null ? null : cluster.map();
+  }
+
   private static void verifyClusterId(PolledNode sender, long clusterId, PolledNode other) {
-    KnownCluster otherCluster = other.roundReport == null ? null : other.roundReport.cluster();
-    if (otherCluster != null && otherCluster.map().getClusterId() != clusterId) {
+    ClusterMap otherMap = findReportedMap(other);
+    if (otherMap != null && otherMap.getClusterId() != clusterId) {
       throw new NodeStartupException(
           "cannot choose between two clusters: %s belongs to cluster %016x, and %s to cluster %016x. Stop the wrong one, or list only members of the right one in --join"
-              .formatted(
-                  sender.address, clusterId, other.address, otherCluster.map().getClusterId()));
+              .formatted(sender.address, clusterId, other.address, otherMap.getClusterId()));
     }
   }
 
