@@ -175,6 +175,31 @@ class LauncherTest {
   }
 
   @Test
+  void reportsClosedStdinWithTheRealJvm() {
+    ProcessBuilder builder = Commands.createCommand("put", "key", "--value-file", "-");
+    builder.command().addAll(0, List.of("bash", "-c", "exec \"$@\" <&-", "bash"));
+
+    Commands.runProcess(builder.directory(directory.toFile()))
+        .assertError(ExitCode.FAILURE, "cannot read --value-file -");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, cat", "1, echo text", "2, echo text >&2"})
+  void reservesClosedDescriptorWithoutMakingItUsable(int descriptor, String accessCommand)
+      throws IOException {
+    writeExecutable(project.resolve("lib/intervalkv-cli.jar"), "release");
+    writeExecutable(
+        jdk.resolve("bin/java"),
+        "#!/bin/sh\n[ -e /dev/fd/%d ] && ! %s && exit 42".formatted(descriptor, accessCommand));
+    Path wrapper = directory.resolve("wrapper");
+    writeExecutable(
+        wrapper,
+        "#!/bin/sh\nexec '%s' get %d>&-".formatted(project.resolve("bin/intervalkv"), descriptor));
+
+    assertThat(runLauncher(wrapper).exitCode()).isEqualTo(42);
+  }
+
+  @Test
   void reportsAFailedBuild() throws IOException {
     Files.writeString(sourceFile, "invalid syntax");
     CommandResult result = runLauncher(project.resolve("bin/intervalkv"));

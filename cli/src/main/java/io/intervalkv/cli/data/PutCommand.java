@@ -68,7 +68,13 @@ public final class PutCommand implements Callable<Integer> {
     }
     try (InputStream input =
         valueFile.equals("-") ? System.in : Files.newInputStream(Path.of(valueFile))) {
-      byte[] value = input.readNBytes(Limits.MAX_VALUE_BYTES + 1);
+      byte[] value;
+      try {
+        value = input.readNBytes(Limits.MAX_VALUE_BYTES + 1);
+      } catch (IOException exception) {
+        throw new IOException(
+            "cannot read --value-file " + valueFile + ": " + exception.getMessage(), exception);
+      }
       if (value.length > Limits.MAX_VALUE_BYTES) {
         throw new IOException(
             "value size in --value-file exceeds the limit of " + Limits.MAX_VALUE_BYTES + " bytes");
