@@ -6,12 +6,14 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.storage.engine.EngineDirectory;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.memory.MemoryEngine;
 import io.intervalkv.storage.memory.MemoryEngineDirectory;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -146,6 +148,7 @@ final class ModelNode {
   int maxBatchBytes = 100_000;
   int checkedReadCount;
   int preloadedRowCount;
+  int abortedRewriteCount;
   private final RandomGenerator random;
   private final UnaryOperator<StorageEngine> crashFunction;
 
@@ -167,7 +170,7 @@ final class ModelNode {
     StateExecutors executors = new StateExecutors(runtime, runtime, runtime);
     ReplaceableEngine replaceable =
         engine instanceof MemoryEngine memory
-            ? new ReplaceableEngine(new MemoryEngineDirectory(memory))
+            ? new ReplaceableEngine(createCountingDirectory(memory))
             : null;
     store =
         StateStore.openStore(
@@ -176,6 +179,20 @@ final class ModelNode {
             executors,
             new StateStoreSettings(1, 1 + random.nextInt(maxBatchBytes), 100_000, 1));
     rewrite = new StoreRewrite(store, replaceable);
+  }
+
+  private EngineDirectory createCountingDirectory(MemoryEngine memory) {
+    EngineDirectory directory = new MemoryEngineDirectory(memory);
+    return (EngineDirectory)
+        Proxy.newProxyInstance(
+            EngineDirectory.class.getClassLoader(),
+            new Class<?>[] {EngineDirectory.class},
+            (_, method, arguments) -> {
+              if (method.equals(EngineDirectory.class.getMethod("abortReplacement"))) {
+                abortedRewriteCount++;
+              }
+              return method.invoke(directory, arguments);
+            });
   }
 
   void corruptEngine() {

@@ -62,6 +62,7 @@ class StateStoreModelTest {
     node.crashAndRestart();
     runScenario(createMemoryNode(models), node);
     assertThat(node.hasDamage()).isFalse();
+    assertThat(node.abortedRewriteCount).isPositive();
   }
 
   /** The second node also shows that both engines produce the same chunks and checksums. */
@@ -107,8 +108,13 @@ class StateStoreModelTest {
         random);
   }
 
+  /** A scenario with full disks continues until one of them has aborted a rewrite. */
+  private int getStepCount(ModelNode node) {
+    return isFullDiskInjected && node.abortedRewriteCount == 0 ? 20 * STEP_COUNT : STEP_COUNT;
+  }
+
   private void runScenario(ModelNode firstNode, ModelNode secondNode) {
-    for (int step = 0; step < STEP_COUNT; step++) {
+    for (int step = 0; step < getStepCount(secondNode); step++) {
       if (isDamageInjected && step % 50 == 49) {
         secondNode.corruptEngine();
       }
