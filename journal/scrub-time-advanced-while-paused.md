@@ -12,3 +12,4 @@
 
 **Unchanged.** `InPlaceRepair` does not obey the scrub's 4 MiB/s: it read databases of 400 MiB at up to 133 MiB/s. It has the pace of the copy that it replaces.
 At the scrub's rate, 100 GiB would delay a required copy, and the deletion of replicas, by 7 hours.
+The repair of `54dd0cf3` read at that pace too, 1 MiB per 10 ms, so the scrub's limit has never applied to a repair.

@@ -57,7 +57,8 @@ import org.junit.jupiter.params.provider.CsvSource;
   "release-0.1.0,8290,0",
   "state-format-4,2290,1",
   "node-format-3,2290,1",
-  "node-format-4,2290,1"
+  "node-format-4,2290,1",
+  "node-format-5,2290,1"
 })
 class ReleasedFilesTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -116,7 +117,7 @@ class ReleasedFilesTest {
     }
   }
 
-  /** All earlier builds read the node record first, and accept at most its versions 2 and 3. */
+  /** All earlier builds read the node record first, and accept at most its versions 2 to 4. */
   @Test
   void makesEarlierReleasesRefuseTheDirectoryBeforeItWritesItsLog() throws Exception {
     StorageDirectory nodeDirectory = LocalDirectory.openDirectory(directory.resolve("node2"));
@@ -130,7 +131,7 @@ class ReleasedFilesTest {
 
     for (String name : List.of(NodeRecordFile.FILE_NAME, NodeRecordFile.COPY_NAME)) {
       AtomicFile file =
-          new AtomicFile(nodeDirectory, name, new FileFormat(NODE_RECORD_MAGIC, 2, 3));
+          new AtomicFile(nodeDirectory, name, new FileFormat(NODE_RECORD_MAGIC, 2, 4));
       assertThatThrownBy(() -> file.readContent(reader -> reader), name)
           .isInstanceOf(UnknownFormatVersionException.class);
     }

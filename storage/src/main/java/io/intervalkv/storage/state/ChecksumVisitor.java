@@ -3,7 +3,7 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.KeySpace;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 
 /**
  * Sums the hashes of a replica's logical items. It omits everything that garbage collection may
@@ -11,7 +11,10 @@ import java.util.zip.CRC32C;
  */
 final class ChecksumVisitor implements ReplicaScanner.EntryVisitor {
   private final RetentionBounds bounds;
-  private final CRC32C crc = new CRC32C();
+
+  /** Damage that has passed the CRC-32C of the log would pass another CRC-32C too. */
+  private final CRC32 crc = new CRC32();
+
   private long checksum;
 
   /** The last visited entry that held its key's newest row at or below the gc version. */

@@ -1,7 +1,9 @@
 package io.intervalkv.storage.wal;
 
+import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +15,9 @@ import org.slf4j.LoggerFactory;
 final class BitCorrection {
   private static final Logger LOGGER = LoggerFactory.getLogger(BitCorrection.class);
   private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
+
+  /** For batches without a second checksum. No damaged sector fits inside such an entry. */
+  private static final int MAX_UNCONFIRMED_ENTRY_BYTES = 512;
 
   private final Segment segment;
   private final BatchFormat.Batch batch;
@@ -46,7 +51,7 @@ final class BitCorrection {
         if (correctedIndex >= 0
             && corrected.getInt(BatchFormat.RECORD_BYTES_OFFSET) == recordBytes
             && corrected.getLong(BatchFormat.SALT_OFFSET) == segment.salt
-            && hasValidRecords(bytes)) {
+            && isCorrectionConfirmed(bytes, correctedIndex)) {
           return new BitCorrection(segment, fileOffset, bytes, correctedIndex);
         }
       }
@@ -110,22 +115,34 @@ final class BitCorrection {
     return ByteBuffer.wrap(bytes).getInt(0) ^ BatchFormat.computeChecksum(bytes, 0, bytes.length);
   }
 
-  /** Other damage has the syndrome of one bit in 1 of 512 batches of 1 MiB. */
-  private static boolean hasValidRecords(byte[] bytes) {
+  /**
+   * Other damage has the syndrome of one bit in 1 of 512 batches of 1 MiB. An entry's checksum has
+   * the batch's polynomial, so it refutes no correction whose bit and damage both lie inside it.
+   */
+  private static boolean isCorrectionConfirmed(byte[] bytes, int correctedIndex) {
+    BinaryReader records = BatchFormat.decodeBatch(bytes, 0).records();
+    int checksumOffset = BatchFormat.HEADER_BYTES + records.getRemainingBytes() - Integer.BYTES;
+    LogState state = new LogState();
+    AtomicBoolean isInLargeEntry = new AtomicBoolean();
     try {
       LogRecords.replayRecords(
-          BatchFormat.decodeBatch(bytes, 0).records(),
+          records,
           BatchFormat.HEADER_BYTES,
-          new LogState(),
+          state,
           (offset, recordSize) -> {
             if (!LogRecords.hasValidChecksum(bytes, (int) offset, recordSize)) {
               throw new MalformedDataException("the entry at offset " + offset + " is damaged");
             }
+            if (offset <= correctedIndex && correctedIndex < offset + recordSize) {
+              isInLargeEntry.set(recordSize > MAX_UNCONFIRMED_ENTRY_BYTES);
+            }
             return true;
           });
-      return true;
     } catch (MalformedDataException _) {
       return false;
     }
+    return state.secondChecksum.isPresent()
+        ? state.secondChecksum.getAsInt() == LogRecords.computeSecondChecksum(bytes, checksumOffset)
+        : !isInLargeEntry.get();
   }
 }

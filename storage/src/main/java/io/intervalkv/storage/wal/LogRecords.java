@@ -8,7 +8,9 @@ import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.storage.file.Checksums;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.zip.CRC32;
 
 /** The encoding and the replay of the records inside a batch. See docs/storage.md. */
 final class LogRecords {
@@ -29,7 +31,9 @@ final class LogRecords {
     /** Follows the group's last position. */
     ADOPT_COPY,
     /** The {@link BatchSummary} of the preceding batch of the same segment. */
-    PREVIOUS_SUMMARY
+    PREVIOUS_SUMMARY,
+    /** The last record of a batch: the CRC-32 of its records, for {@link BitCorrection}. */
+    SECOND_CHECKSUM
   }
 
   private static final RecordType[] RECORD_TYPES = RecordType.values();
@@ -136,6 +140,24 @@ final class LogRecords {
     summary.encode(writer);
   }
 
+  /** Writes the last record of a batch, and returns the offset for {@link #setSecondChecksum}. */
+  static int reserveSecondChecksum(BinaryWriter batch) {
+    batch.writeEnum(RecordType.SECOND_CHECKSUM);
+    batch.writeInt(0);
+    return batch.getSize() - Integer.BYTES;
+  }
+
+  static void setSecondChecksum(BinaryWriter batch, int checksumOffset) {
+    batch.setInt(checksumOffset, computeSecondChecksum(batch.getBuffer(), checksumOffset));
+  }
+
+  /** Its polynomial must differ from that of the batch's and the entries' CRC-32C. */
+  static int computeSecondChecksum(byte[] batch, int checksumOffset) {
+    CRC32 checksum = new CRC32();
+    checksum.update(batch, BatchFormat.HEADER_BYTES, checksumOffset - BatchFormat.HEADER_BYTES);
+    return (int) checksum.getValue();
+  }
+
   /** Writes the positions that have advanced since they were last written. */
   static void writeNewWitnessedPositions(BinaryWriter writer, LogState state) {
     for (int index = 0; index < state.witnessedPositions.size(); index++) {
@@ -212,6 +234,7 @@ final class LogRecords {
                 .advanceTo(DurablePosition.decode(reader));
         case CHECK_STATE -> state.checkState = reader.readBytes();
         case PREVIOUS_SUMMARY -> state.previousSummary = BatchSummary.decode(reader);
+        case SECOND_CHECKSUM -> state.secondChecksum = OptionalInt.of(reader.readInt());
       }
     }
   }

@@ -2,6 +2,7 @@ package io.intervalkv.storage.wal;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /** The state that results from all records of a log, durable or not. */
@@ -12,6 +13,9 @@ final class LogState {
 
   /** During recovery: the last replayed summary, which describes the batch before its own. */
   BatchSummary previousSummary = BatchSummary.UNKNOWN;
+
+  /** During recovery: the last replayed second checksum. Batches of earlier releases have none. */
+  OptionalInt secondChecksum = OptionalInt.empty();
 
   byte[] checkState = new byte[0];
 

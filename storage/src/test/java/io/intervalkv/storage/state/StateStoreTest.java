@@ -315,6 +315,15 @@ class StateStoreTest {
   }
 
   @Test
+  void changesChecksumWithADifferenceThatPreservesTheChecksumsOfTheLog() {
+    long crc32cGenerator = 0xF1_76_EC_05_01L;
+    state.putHeader(writer -> writer.writeLong(0));
+    long originalChecksum = computeChecksum();
+    state.putHeader(writer -> writer.writeLong(crc32cGenerator));
+    assertThat(computeChecksum()).isNotEqualTo(originalChecksum);
+  }
+
+  @Test
   void keepsPositionOfInterruptedInstall() {
     state.putRow(KEY, 1, new byte[1], 0);
     state.putHeader(ID);

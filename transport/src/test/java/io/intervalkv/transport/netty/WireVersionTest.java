@@ -46,6 +46,6 @@ class WireVersionTest {
     // A node of version 1 checks the range only after it has received a whole handshake.
     assertThat(handshake.readableBytes()).isGreaterThanOrEqualTo(VERSION_1_HANDSHAKE.length);
     assertThat(handshake.readInt()).isEqualTo(WireFormat.MAGIC);
-    assertThat(handshake.readInt()).isGreaterThan(3);
+    assertThat(handshake.readInt()).isGreaterThan(4);
   }
 }
