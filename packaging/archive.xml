@@ -7,7 +7,7 @@
   </formats>
   <dependencySets>
     <dependencySet>
-      <outputDirectory>lib/tools</outputDirectory>
+      <outputDirectory>lib/${project.version}/tools</outputDirectory>
       <useTransitiveFiltering>true</useTransitiveFiltering>
       <excludes>
         <exclude>io.intervalkv:intervalkv-cli</exclude>
@@ -19,7 +19,13 @@
   <files>
     <file>
       <source>../cli/target/release/intervalkv-cli.jar</source>
+      <outputDirectory>lib/${project.version}</outputDirectory>
+    </file>
+    <file>
+      <source>../packaging/version</source>
       <outputDirectory>lib</outputDirectory>
+      <filtered>true</filtered>
+      <fileMode>0644</fileMode>
     </file>
     <file>
       <source>../bin/intervalkv</source>
@@ -35,7 +41,7 @@
   <fileSets>
     <fileSet>
       <directory>../cli/target/release/lib</directory>
-      <outputDirectory>lib</outputDirectory>
+      <outputDirectory>lib/${project.version}</outputDirectory>
       <fileMode>0644</fileMode>
     </fileSet>
     <fileSet>

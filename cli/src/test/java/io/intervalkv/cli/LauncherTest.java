@@ -111,7 +111,7 @@ class LauncherTest {
 
   @Test
   void runsTheJarsOfAReleaseWithoutACompiler() throws IOException {
-    writeExecutable(project.resolve("lib/intervalkv-cli.jar"), "release");
+    installRelease();
     Files.delete(jdk.resolve("bin/javac"));
     assertThat(runLauncher(project.resolve("bin/intervalkv")).assertSuccess())
         .startsWith("release[@" + project.toRealPath().resolve("config/common-jvm.options"));
@@ -166,7 +166,7 @@ class LauncherTest {
   @ParameterizedTest
   @CsvSource({"get", "put", "delete", "add", "scan", "outcome", "status"})
   void keepsTheExitCodeIfTheInstallationHasNoFreeSpace(String command) throws IOException {
-    writeExecutable(project.resolve("lib/intervalkv-cli.jar"), "release");
+    installRelease();
     writeExecutable(
         jdk.resolve("bin/java"),
         "#!/bin/sh\ncase \"$*\" in *ArchiveClassesAtExit*) exit 1 ;; esac");
@@ -187,7 +187,7 @@ class LauncherTest {
   @CsvSource({"0, cat", "1, echo text", "2, echo text >&2"})
   void reservesClosedDescriptorWithoutMakingItUsable(int descriptor, String accessCommand)
       throws IOException {
-    writeExecutable(project.resolve("lib/intervalkv-cli.jar"), "release");
+    installRelease();
     writeExecutable(
         jdk.resolve("bin/java"),
         "#!/bin/sh\n[ -e /dev/fd/%d ] && ! %s && exit 42".formatted(descriptor, accessCommand));
@@ -224,6 +224,22 @@ class LauncherTest {
       runLauncher(project.resolve(script))
           .assertError(ExitCode.FAILURE, "no JDK 25 found", "openjdk-25-jdk");
     }
+  }
+
+  @Test
+  void ignoresTheJarsOfOtherReleases() throws IOException {
+    for (String jarDirectory : List.of("lib", "lib/1.0", "lib/3.0")) {
+      writeExecutable(project.resolve(jarDirectory).resolve("intervalkv-cli.jar"), "other");
+    }
+    installRelease();
+
+    assertThat(runLauncher(project.resolve("bin/intervalkv")).assertSuccess())
+        .startsWith("release[");
+  }
+
+  private void installRelease() throws IOException {
+    writeExecutable(project.resolve("lib/2.0/intervalkv-cli.jar"), "release");
+    Files.writeString(project.resolve("lib/version"), "2.0\n");
   }
 
   private CommandResult runLauncher(Path script, String... arguments) {
