@@ -4,6 +4,21 @@
 
 **Cause.** The lowest endpoint opens all its replication connections, so its peers find it healthy. Clients and relays need a connection to its port.
 
-**Open.** No fix was tried. Either relays must use the replication connection, or a leader that no relay reaches must hand over.
+**Fix.** `PortProbe` sends a request to a peer that has opened the control connection, and to a leader for which a relay is requested. After two unanswered
+attempts (1 s and 2 s) while pings arrive, the port counts as blocked until an attempt succeeds. Such a peer gets no planned transfer, and none from a leader that is only slow.
+It also receives `PortProbeFailure` in every tick. A leader that receives this from all responsive followers transfers at once, which covers elections and a leader in office.
 
-**Test.** `UnreachableLeaderTest.servesAllShardsAfterARestartBehindAFirewall` is expected to fail.
+Only a failed probe changes a decision, and a node never returns a leadership to a peer that it reports, so leaders come to rest even if every port is blocked.
+Periodic probes were rejected for their idle traffic, and relays on the replication connection for the size of the change.
+
+**Cost.**
+
+- One short connection and one cluster map for each new pair of loops, and at most one per second during relays. Throughput was not measured.
+- A new peer frame, which is sent only during the fault.
+- The shards of a leader in office are unavailable for 3.2 s after the first relay (simulator).
+- A node that cannot connect to any peer keeps the leaderships that it wins, even if it is slow or avoids leadership, and clients reach the peers.
+
+**Test.** 11 of the 14 cases of `UnreachableLeaderTest` fail without the fix. On real processes, the tester's case passes, and so do a cold start,
+`SIGSTOP`, `SIGKILL` and `SIGTERM` of another node while the port of node 1 is blocked. Seeds 1 to 1,500 pass.
+
+The probes change the timing of every seed. The search of `LargeValueFloodTest.keepsSmallTransactionsFastOnEverySeed` now starts at seed 4012, the one of 363 that showed its open bug.

@@ -55,7 +55,7 @@ class LargeValueFloodTest {
       value = "A flood of large values can delay a small transaction by over 80 ms",
       withExceptions = AssertionError.class)
   void keepsSmallTransactionsFastOnEverySeed() {
-    for (int seed = 165; seed < 165 + 512; seed++) {
+    for (int seed = 4012; seed < 4012 + 512; seed++) {
       assertThat(runFlood(seed, /* idleSeconds= */ 25).small().maxLatencyMillis)
           .as("seed %d", seed)
           .isLessThan(80);

@@ -1,6 +1,6 @@
 package io.intervalkv.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
@@ -8,40 +8,215 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.runtime.Machine;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Restarts the node with the lowest id, which opens all connections to its peers. */
+/** Blocks new connections to a node. The one with the lowest id opens all of its peers' itself. */
 class UnreachableLeaderTest {
-  private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
-  private final SimulatedNode node = cluster.getNodes().getFirst();
+  private static final ClusterConfiguration CONFIGURATION =
+      ClusterConfiguration.DEFAULT.withPreferredLeaders();
+
+  private SimulatedCluster cluster = SimulatedCluster.startCluster(1, CONFIGURATION);
 
   @Test
   void servesAllShardsAfterARestart() {
-    restartNodeAndReadShards();
+    restartNode(1);
+    advanceSeconds(60);
+
+    assertThat(countLeaderships(1)).isPositive();
+    readAllShards();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the node leads again, and neither clients nor relays can connect to it",
-      withExceptions = AssertionError.class)
   void servesAllShardsAfterARestartBehindAFirewall() {
-    cluster.getNetwork().blockInboundConnections(node.getMachine());
-    restartNodeAndReadShards();
+    blockPort(1);
+    restartNode(1);
+    advanceSeconds(60);
+
+    readAllShards();
   }
 
-  private void restartNodeAndReadShards() {
-    node.kill();
-    node.start();
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(60));
-    Database database =
-        cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
-    for (var shard : database.getClusterMap().getDataShards()) {
-      Key key = ScriptedClusterFixture.findKey(database, shard.shardId());
-      assertThatCode(() -> cluster.waitForResult(database.beginTransaction().getAsync(key)))
-          .doesNotThrowAnyException();
+  @Test
+  void transfersNoLeadershipToANodeUntilItsPortOpens() {
+    restartFirstNodeBehindFirewall();
+    assertLeadersAreStable();
+    assertThat(countLeaderships(1)).isZero();
+
+    blockPort(1, cluster.listMachines().toArray(Machine[]::new));
+    advanceSeconds(20);
+
+    assertThat(countLeaderships(1)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 2", "3, 3", "5, 1", "5, 4"})
+  void replacesALeaderWhosePortIsBlocked(int replicaCount, int nodeId) {
+    cluster =
+        SimulatedCluster.startCluster(
+            1,
+            new ClusterConfiguration(
+                Collections.nCopies(replicaCount, 2),
+                2 * replicaCount,
+                replicaCount,
+                CONFIGURATION.networkLatency(),
+                CONFIGURATION.diskLatency(),
+                CONFIGURATION.rowCacheBytes(),
+                CONFIGURATION.tuning()));
+    advanceSeconds(10);
+    assertThat(countLeaderships(nodeId)).isPositive();
+
+    blockPort(nodeId);
+
+    readAllShardsWithRetries();
+  }
+
+  @Test
+  void servesAllShardsAfterAColdStart() {
+    blockPort(1);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    advanceSeconds(5);
+
+    readAllShards();
+    assertLeadersAreStable();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2", "3"})
+  void servesAllShardsAfterAnElectionWithTheBlockedNode(int failedNodeId) {
+    restartFirstNodeBehindFirewall();
+    advanceSeconds(10);
+
+    getNode(failedNodeId).kill();
+    advanceSeconds(1);
+
+    assertThat(countLeaderships(1)).isZero();
+    readAllShards();
+    assertLeadersAreStable();
+  }
+
+  @Test
+  void prefersSlowLeadersToTheBlockedNode() {
+    restartFirstNodeBehindFirewall();
+    advanceSeconds(10);
+    Database database = connectClient();
+    getNode(2).getMachine().setDiskLatencyNanos(Duration.ofMillis(25).toNanos());
+    getNode(3).getMachine().setDiskLatencyNanos(Duration.ofMillis(25).toNanos());
+
+    for (int index = 0; index < 100; index++) {
+      var transaction = database.beginTransaction();
+      transaction.put(Key.of("key" + index), new byte[1]);
+      cluster.waitForResult(transaction.commitAsync());
+      assertThat(countLeaderships(1)).isZero();
     }
+  }
+
+  @Test
+  void keepsALeaderThatOneFollowerReaches() {
+    blockPort(1, getNode(3).getMachine());
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    advanceSeconds(10);
+
+    readAllShards();
+
+    assertLeadersAreStable();
+    assertThat(countLeaderships(1)).isPositive();
+  }
+
+  @Test
+  void keepsLeadersStableIfNoNodeAcceptsConnectionsOfItsPeers() {
+    restartFirstNodeBehindFirewall();
+    advanceSeconds(10);
+    var client = cluster.startClient();
+    blockPort(1, client.getMachine());
+    blockPort(2);
+    blockPort(3);
+    Database database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
+    for (int round = 0; round < 5; round++) {
+      tryReadAllShards(database);
+    }
+    long electionCount = countElections();
+
+    for (int round = 0; round < 5; round++) {
+      tryReadAllShards(database);
+    }
+
+    assertThat(countElections()).isEqualTo(electionCount);
+  }
+
+  private SimulatedNode getNode(int nodeId) {
+    return cluster.getNodes().get(nodeId - 1);
+  }
+
+  private void blockPort(int nodeId, Machine... allowedSources) {
+    cluster.getNetwork().blockInboundConnections(getNode(nodeId).getMachine(), allowedSources);
+  }
+
+  private void restartNode(int nodeId) {
+    getNode(nodeId).kill();
+    getNode(nodeId).start();
+  }
+
+  private void restartFirstNodeBehindFirewall() {
+    blockPort(1);
+    getNode(1).kill();
+    advanceSeconds(10);
+    getNode(1).start();
+    advanceSeconds(1);
+  }
+
+  private void advanceSeconds(int seconds) {
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(seconds));
+  }
+
+  private long countLeaderships(int nodeId) {
+    return cluster.findLatestMap().orElseThrow().listAllShards().stream()
+        .flatMap(shard -> cluster.findLeader(shard.shardId()).stream())
+        .filter(getNode(nodeId)::equals)
+        .count();
+  }
+
+  private long countElections() {
+    return cluster.getServerEventCount("elections_won");
+  }
+
+  private void assertLeadersAreStable() {
+    long electionCount = countElections();
+    advanceSeconds(60);
+    assertThat(countElections()).isEqualTo(electionCount);
+  }
+
+  private Database connectClient() {
+    return cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+  }
+
+  private void readAllShards() {
+    assertThat(tryReadAllShards(connectClient())).as("all shards answer").isTrue();
+  }
+
+  private void readAllShardsWithRetries() {
+    Database database = connectClient();
+    long startNanos = cluster.getScheduler().getNowNanos();
+    while (!tryReadAllShards(database)) {
+      assertThat(Duration.ofNanos(cluster.getScheduler().getNowNanos() - startNanos))
+          .isLessThan(Duration.ofSeconds(5));
+      advanceSeconds(1);
+    }
+  }
+
+  private boolean tryReadAllShards(Database database) {
+    return cluster.waitForResult(
+        CompletableFuture.allOf(
+                database.getClusterMap().getDataShards().stream()
+                    .map(shard -> ScriptedClusterFixture.findKey(database, shard.shardId()))
+                    .map(key -> database.beginTransaction().getAsync(key))
+                    .toArray(CompletableFuture<?>[]::new))
+            .handle((_, error) -> error == null));
   }
 }

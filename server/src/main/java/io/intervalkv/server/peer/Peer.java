@@ -26,6 +26,9 @@ public final class Peer {
   /** A replication connection is silent while one large frame is in transit. */
   private static final int REPLICATION_TIMEOUT_MULTIPLIER = 4;
 
+  /** For how many idle ticks a {@link PeerFrame.PortProbeFailure} is valid. */
+  private static final int PROBE_FAILURE_TICK_COUNT = 3;
+
   private final PeerMonitor monitor;
   private final EventLoop loop;
   private final FailureDetectionSettings settings;
@@ -37,6 +40,7 @@ public final class Peer {
   private final AdmissionInquiry inquiry;
   private final ReplicationProbe replicationProbe;
   private final Probation probation;
+  private final PortProbe portProbe;
   private final RollbackDetector rollbackDetector;
   private NodeHealth nodeHealth = NodeHealth.UNKNOWN;
   private long incarnation;
@@ -48,6 +52,7 @@ public final class Peer {
   private long lastReplicationPingSentNanos;
   private long nextKeepaliveNanos;
   private long peakDelayNanos;
+  private long probeFailureExpiryNanos = Long.MIN_VALUE;
   private long voteBudgetBytes = Long.MAX_VALUE;
   private boolean isReachable;
   private String lastRefusal = "";
@@ -60,6 +65,10 @@ public final class Peer {
     this.detector = new FailureDetector(settings, monitor::getRunningNanos);
     this.replicationProbe = new ReplicationProbe(settings);
     this.probation = new Probation(settings.leaderReturnDelay());
+    this.portProbe =
+        new PortProbe(
+            Endpoints.formatEndpoint(endpoint),
+            listener -> monitor.createDialer(endpoint, Handshake.Purpose.REQUESTS).apply(listener));
     this.inquiry = new AdmissionInquiry(loop.getMonotonicNanos());
     this.rollbackDetector =
         new RollbackDetector(
@@ -95,6 +104,9 @@ public final class Peer {
           public void handleFrame(PeerFrame frame) {
             if (frame instanceof PeerFrame.ShardFrame || frame instanceof PeerFrame.DiskFrame) {
               monitor.deliverFrame(Peer.this, frame);
+            } else if (frame instanceof PeerFrame.PortProbeFailure) {
+              probeFailureExpiryNanos =
+                  loop.getMonotonicNanos() + PROBE_FAILURE_TICK_COUNT * settings.getIdleTickNanos();
             } else if (frame instanceof PeerFrame.Ping ping) {
               (isControl ? replication : control).retainIncarnation(ping.incarnation());
               if (!isControl) {
@@ -165,6 +177,21 @@ public final class Peer {
   /** Returns whether both connections work, and a ping has arrived within the election timeout. */
   public boolean isResponsive() {
     return replication.isEstablished() && isProcessAlive();
+  }
+
+  /** Starts to update {@link #isPortBlocked}. */
+  public void probePort() {
+    portProbe.startProbing();
+  }
+
+  /** Returns whether this loop is known to be unable to connect to the peer. */
+  public boolean isPortBlocked() {
+    return portProbe.hasFailed();
+  }
+
+  /** Returns whether the peer reports that it is unable to connect to this loop. */
+  public boolean isLocalPortBlocked(long nowNanos) {
+    return nowNanos < probeFailureExpiryNanos;
   }
 
   private boolean isProcessAlive() {
@@ -247,6 +274,7 @@ public final class Peer {
     control.disconnect();
     replication.disconnect();
     inquiry.close();
+    portProbe.resetAttempts();
     control.closeContender();
     replication.closeContender();
     isReachable = false;
@@ -258,6 +286,7 @@ public final class Peer {
   void tick(long nowNanos, double decay) {
     detector.tick(monitor.getCommonStallNanos(), decay);
     if (!isResponsive()
+        || isPortBlocked()
         || detector.isExcluded()
         || !monitor.getHealth().isComparable(peakDelayNanos)) {
       probation.recordFailure(nowNanos);
@@ -278,12 +307,24 @@ public final class Peer {
           report -> monitor.deliverFrame(this, report));
     }
     heartbeats.startBatch(mayUseReplication && control.isEstablished());
+    tickPortProbe(intervalNanos);
     if (isKeepaliveDue) {
       nextKeepaliveNanos =
           nowNanos + Math.max(KEEPALIVE_INTERVAL_NANOS, MIN_KEEPALIVE_TICK_COUNT * intervalNanos);
     }
     if (isKeepaliveDue || !replication.isEstablished()) {
       heartbeats.sendPing(replication);
+    }
+  }
+
+  private void tickPortProbe(long intervalNanos) {
+    if (!isResponsive()) {
+      portProbe.resetAttempts();
+      return;
+    }
+    portProbe.tick(intervalNanos);
+    if (isPortBlocked()) {
+      heartbeats.addTickFrame(new PeerFrame.PortProbeFailure());
     }
   }
 
@@ -324,6 +365,9 @@ public final class Peer {
       monitor.getTickTimer().recordActivity();
       isReachable = true;
       lastRefusal = "";
+      if (!monitor.isDialerOf(endpoint)) {
+        probePort();
+      }
       LOGGER.info("{} is connected to {}", monitor.describeLocalEndpoint(), this);
     }
     long roundTripNanos = nowNanos - ping.echoNanos();

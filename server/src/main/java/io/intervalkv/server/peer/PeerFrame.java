@@ -86,6 +86,14 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
+  /** Sent in every tick while the sender's {@link PortProbe} of the receiver has failed. */
+  record PortProbeFailure() implements PeerFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(19);
+    }
+  }
+
   /**
    * Carries a Raft message.
    *
@@ -312,6 +320,7 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readLong(),
                   DurablePosition.decode(reader),
                   reader.readList(ReplicaReport::decode));
+          case 19 -> new PortProbeFailure();
           default -> throw new MalformedDataException("unknown peer frame type " + type);
         };
     reader.requireEnd();

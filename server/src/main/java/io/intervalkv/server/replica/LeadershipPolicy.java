@@ -20,13 +20,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides when one replica passes its leadership on: once per decision interval by {@link
- * LeaderSelection}, and in any tick if its loop is failing or its node is stopping.
+ * LeaderSelection}, and in any tick if its loop is failing, its port is blocked or its node is
+ * stopping.
  */
 final class LeadershipPolicy {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipPolicy.class);
@@ -95,9 +97,28 @@ final class LeadershipPolicy {
     }
 
     if (raft.getRole() == RaftRole.LEADER
+        && urgentRetry.hasEnded(nowNanos)
+        && isLocalPortBlocked(shard, nowNanos)) {
+      int successorId =
+          findUrgentSuccessor(
+              successionOffset, minMatchIndex, Integer.MAX_VALUE, peer -> !peer.isPortBlocked());
+      if (successorId != Endpoints.NONE && transfers.startImmediateTransfer(successorId)) {
+        recordUrgentTransfer(nowNanos);
+        environment.countEvent(CounterNames.LEADERSHIP_TRANSFERS);
+        logTransfer(shard, successorId, "because no follower can connect to this node");
+        return;
+      }
+    }
+
+    if (raft.getRole() == RaftRole.LEADER
         && loopHealth.isMuchSlower(0)
         && urgentRetry.hasEnded(nowNanos)) {
-      int candidateId = findUrgentSuccessor(successionOffset, minMatchIndex, nowNanos);
+      int candidateId =
+          findUrgentSuccessor(
+              successionOffset,
+              minMatchIndex,
+              findMaxSuccessorRank(nowNanos),
+              this::canReplaceSlowLeader);
       // One slow sync of the target must not restart its preparation.
       int urgentId =
           loopHealth.isDraining() ? transfers.selectTarget(candidateId, nowNanos) : candidateId;
@@ -233,23 +254,42 @@ final class LeadershipPolicy {
     return peer.isResponsive() && peer.getProbation().hasEnded(nowNanos);
   }
 
+  /** One follower that can connect is sufficient, because it relays the requests of all clients. */
+  private boolean isLocalPortBlocked(ShardInfo shard, long nowNanos) {
+    boolean isBlocked = false;
+    for (int memberId : shard.replicas()) {
+      if (memberId != raft.getMemberId() && peers.getPeer(memberId).isResponsive()) {
+        if (!peers.getPeer(memberId).isLocalPortBlocked(nowNanos)) {
+          return false;
+        }
+        isBlocked = true;
+      }
+    }
+    return isBlocked;
+  }
+
+  /** A successor with a blocked port would return the leadership to a leader that is only slow. */
+  private boolean canReplaceSlowLeader(Peer peer) {
+    return loopHealth.isMuchSlower(peer.getPeakDelayNanos())
+        && (!peer.isPortBlocked() || loopHealth.isDraining() || loopHealth.isDiskStalled());
+  }
+
   /** The shard is blocked until the successor has caught up, so that one must not lag. */
-  private int findUrgentSuccessor(int successionOffset, long minMatchIndex, long nowNanos) {
+  private int findUrgentSuccessor(
+      int successionOffset, long minMatchIndex, int maxRank, Predicate<Peer> isSuitable) {
     List<FollowerStatus> followers = new ArrayList<>(raft.getFollowerStatuses());
     Collections.rotate(followers, -successionOffset - urgentTransferCount);
-    int maxRank = findMaxSuccessorRank(followers, nowNanos);
     return followers.stream()
         .filter(follower -> follower.matchIndex() >= minMatchIndex)
         .map(follower -> peers.getPeer(follower.memberId()))
-        .filter(
-            peer ->
-                peer.isResponsive()
-                    && !peer.getDetector().isLate()
-                    && loopHealth.isMuchSlower(peer.getPeakDelayNanos()))
+        .filter(peer -> peer.isResponsive() && !peer.getDetector().isLate())
+        .filter(isSuitable)
         .map(Peer::getEndpoint)
         .filter(raft::canTransferLeadership)
         .filter(id -> getLeaderRank(id) <= maxRank)
-        .min(Comparator.comparingInt(this::getLeaderRank))
+        .min(
+            Comparator.comparing((Integer id) -> peers.getPeer(id).isPortBlocked())
+                .thenComparingInt(this::getLeaderRank))
         .orElse(Endpoints.NONE);
   }
 
@@ -257,12 +297,12 @@ final class LeadershipPolicy {
    * A follower that is only slow can still lead, so it excludes those that drain or avoid
    * leadership. A leader with a stalled disk accepts any successor.
    */
-  private int findMaxSuccessorRank(List<FollowerStatus> followers, long nowNanos) {
+  private int findMaxSuccessorRank(long nowNanos) {
     return loopHealth.isDiskStalled()
         ? Integer.MAX_VALUE
-        : followers.stream()
+        : raft.getFollowerStatuses().stream()
             .mapToInt(FollowerStatus::memberId)
-            .filter(id -> peers.getPeer(id).isResponsive())
+            .filter(id -> peers.getPeer(id).isResponsive() && !peers.getPeer(id).isPortBlocked())
             .filter(id -> nowNanos < termStartDeadlineNanos || raft.canTransferLeadership(id))
             .map(this::getLeaderRank)
             .min()
@@ -278,9 +318,7 @@ final class LeadershipPolicy {
     if (isStopping
         ? transfers.advancePlannedTransfer(successorId, /* isReadinessRequired= */ false, nowNanos)
         : transfers.startImmediateTransfer(successorId)) {
-      urgentTransferCount++;
-      urgentRetry.recordFailure(nowNanos);
-      urgentRetry.recordAttempt(nowNanos);
+      recordUrgentTransfer(nowNanos);
       environment.countEvent(
           isStopping ? CounterNames.LEADERSHIP_TRANSFERS : "slow_leader_transfers");
       logTransfer(
@@ -291,6 +329,12 @@ final class LeadershipPolicy {
               : "because this loop delays requests by %d ms"
                   .formatted(TimeUnit.NANOSECONDS.toMillis(loopHealth.getDelayNanos())));
     }
+  }
+
+  private void recordUrgentTransfer(long nowNanos) {
+    urgentTransferCount++;
+    urgentRetry.recordFailure(nowNanos);
+    urgentRetry.recordAttempt(nowNanos);
   }
 
   private void logTransfer(ShardInfo shard, int successorId, String reason) {

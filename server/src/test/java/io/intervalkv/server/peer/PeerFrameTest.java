@@ -90,6 +90,7 @@ class PeerFrameTest {
     IntentClaim claim = new IntentClaim(-3, 4, true, IntentClaim.ReadMode.NEVER, false, 5, 6);
     frames.add(new PeerFrame.TransferNotice(7, 300, List.of(key)));
     frames.add(new PeerFrame.TransferAck(7, true));
+    frames.add(new PeerFrame.PortProbeFailure());
     frames.add(new PeerFrame.RetentionRequest(7, 1L << 40));
     frames.add(
         new PeerFrame.Handover(
