@@ -9,6 +9,8 @@ import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.simulation.network.FrameRule;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of a key that an unavailable shard keeps held must not affect the reads of other keys. */
 class BlockedReadTest extends ScriptedClusterFixture {
@@ -115,6 +118,60 @@ class BlockedReadTest extends ScriptedClusterFixture {
         .isEqualTo((isReverse ? List.of(9, 8) : List.of(1, 2)).subList(0, limit));
     assertThat(page.join().continuation()).isPresent();
     assertThat(blockedPage).isNotDone();
+  }
+
+  /** The second shard is ahead, so the commit lies above the version of the first request. */
+  @ParameterizedTest
+  @CsvSource({"300,3000,0", "10000,1,1"})
+  void includesAcknowledgedCommitInAScanOfSeveralRequests(
+      int rowCount, int valueBytes, int deleteCount) {
+    Key lastKey = getRowKey(rowCount);
+    writeRows(rowCount, valueBytes);
+    long futureVersion = database.getSessionToken().version() + 8_000_000;
+    Request read = new Request.Read(futureVersion, Request.Read.LATEST, List.of(keys.getLast()));
+    cluster.waitForResult(client.sendRequest(database.getClusterMap(), 2, read));
+    Transaction reader = connect().beginTransaction();
+    FrameRule decisionRule =
+        cluster.getNetwork().holdFrames(frame -> frame.isRequest(Request.Decide.class));
+    Transaction writer = database.beginTransaction();
+    List.of(lastKey, keys.getLast()).forEach(key -> writer.put(key, VALUE));
+    assertThat(cluster.waitForResult(writer.commitAsync()))
+        .isInstanceOf(CommitResult.Committed.class);
+    cluster.getNetwork().holdFrames(frame -> frame.request() != null && frame.hasShard(2));
+
+    IntStream.range(0, deleteCount).forEach(index -> reader.delete(getRowKey(index)));
+    var page = reader.scanAsync(ScanQuery.of(keys.getFirst()).withLimit(10_000));
+    cluster.getScheduler().advanceTime(Duration.ofMillis(1500));
+    assertThat(page).isNotDone();
+    decisionRule.releaseFrames();
+
+    assertThat(cluster.waitForResult(page).rows().getLast().key()).isEqualTo(lastKey);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A scan of several requests waits for the undecided writers of its whole range",
+      withExceptions = AssertionError.class)
+  void scansLargePageThatEndsBeforeHeldKey() {
+    writeRows(300, 3000);
+    holdKey(getRowKey(400));
+
+    var page = connect().beginTransaction().scanAsync(ScanQuery.of(keys.getFirst()).withLimit(250));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+
+    assertThat(page).isCompleted();
+  }
+
+  private Key getRowKey(int index) {
+    return keys.getFirst().withSort(new byte[] {(byte) (index >> 8), (byte) index});
+  }
+
+  private void writeRows(int rowCount, int valueBytes) {
+    Transaction writer = database.beginTransaction();
+    IntStream.range(0, rowCount)
+        .forEach(index -> writer.put(getRowKey(index), new byte[valueBytes]));
+    cluster.waitForResult(writer.commitAsync());
+    cluster.getScheduler().advanceTime(Duration.ofMillis(100));
   }
 
   @Test
