@@ -9,8 +9,12 @@ checksum, which has the same polynomial, and so always agreed. A torn write afte
 **Fix.** Each batch ends with a CRC-32 of another polynomial, which must confirm a correction. The comparison of replicas uses that one, so it finds values that were already corrupted.
 A batch of an earlier release has no such record, so a bit in one of its entries is corrected only if the entry has at most 512 bytes.
 
+**Regression.** A second tester showed that one such bit then stopped a single node, whose directory no release could open any more. With fewer than three replicas, the bit is therefore corrected as before,
+unless its entry has a run of zeros. Other damage of an old log can still be taken for a bit there. That cannot be fixed: both produce the same bytes, and no other copy exists.
+`refusesAnyOtherDamageWithoutASecondChecksumIfItCannotBeRebuilt` is its expected failure.
+
 **Rejected.** Another polynomial for the entries: `DamagedBatch` needs equal ones to prove that a batch's other records are intact. No correction inside entries:
-one flipped bit would stop a cluster of one node. A test for zeroed sectors: a torn write leaves the old content of a recycled segment.
+one flipped bit would stop a cluster of one node. Only a test for zeroed sectors: a torn write leaves the old content of a recycled segment.
 
 **Similar code.** The correction of a table is confirmed by its blocks' XXH3 checksums, as the options files of each release show. Headers and footers have at most 256 bits.
 

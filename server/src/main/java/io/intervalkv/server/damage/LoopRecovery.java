@@ -120,8 +120,13 @@ public final class LoopRecovery implements RecoveryHost {
   }
 
   @Override
+  public boolean canRebuildGroups() {
+    return getReplicaCount() >= MIN_LOG_REBUILD_REPLICA_COUNT;
+  }
+
+  @Override
   public void recordLoss(Set<Integer> groupIds, CorruptStorageException cause) {
-    if (getReplicaCount() < MIN_LOG_REBUILD_REPLICA_COUNT) {
+    if (!canRebuildGroups()) {
       throw cause;
     }
     LOGGER.error(

@@ -16,8 +16,8 @@ final class BitCorrection {
   private static final Logger LOGGER = LoggerFactory.getLogger(BitCorrection.class);
   private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
 
-  /** For batches without a second checksum. No damaged sector fits inside such an entry. */
-  private static final int MAX_UNCONFIRMED_ENTRY_BYTES = 512;
+  /** No damaged sector fits inside a smaller entry. */
+  private static final int MIN_SECTOR_BYTES = 512;
 
   private final Segment segment;
   private final BatchFormat.Batch batch;
@@ -31,8 +31,14 @@ final class BitCorrection {
     this.correctedByte = bytes[correctedIndex];
   }
 
-  /** Returns null unless one bit makes the batch at {@code fileOffset} and its entries valid. */
-  static @Nullable BitCorrection findCorrection(Segment segment, long fileOffset) {
+  /**
+   * Returns null unless one bit makes the batch at {@code fileOffset} and its entries valid.
+   *
+   * @param canRebuildGroups whether other replicas can replace an entry whose correction is
+   *     uncertain
+   */
+  static @Nullable BitCorrection findCorrection(
+      Segment segment, long fileOffset, boolean canRebuildGroups) {
     long remainingBytes = segment.initialFileBytes - fileOffset;
     if (remainingBytes < BatchFormat.HEADER_BYTES) {
       return null;
@@ -51,7 +57,7 @@ final class BitCorrection {
         if (correctedIndex >= 0
             && corrected.getInt(BatchFormat.RECORD_BYTES_OFFSET) == recordBytes
             && corrected.getLong(BatchFormat.SALT_OFFSET) == segment.salt
-            && isCorrectionConfirmed(bytes, correctedIndex)) {
+            && isCorrectionAccepted(bytes, correctedIndex, canRebuildGroups)) {
           return new BitCorrection(segment, fileOffset, bytes, correctedIndex);
         }
       }
@@ -119,11 +125,12 @@ final class BitCorrection {
    * Other damage has the syndrome of one bit in 1 of 512 batches of 1 MiB. An entry's checksum has
    * the batch's polynomial, so it refutes no correction whose bit and damage both lie inside it.
    */
-  private static boolean isCorrectionConfirmed(byte[] bytes, int correctedIndex) {
+  private static boolean isCorrectionAccepted(
+      byte[] bytes, int correctedIndex, boolean canRebuildGroups) {
     BinaryReader records = BatchFormat.decodeBatch(bytes, 0).records();
     int checksumOffset = BatchFormat.HEADER_BYTES + records.getRemainingBytes() - Integer.BYTES;
     LogState state = new LogState();
-    AtomicBoolean isInLargeEntry = new AtomicBoolean();
+    AtomicBoolean needsSecondChecksum = new AtomicBoolean();
     try {
       LogRecords.replayRecords(
           records,
@@ -134,7 +141,10 @@ final class BitCorrection {
               throw new MalformedDataException("the entry at offset " + offset + " is damaged");
             }
             if (offset <= correctedIndex && correctedIndex < offset + recordSize) {
-              isInLargeEntry.set(recordSize > MAX_UNCONFIRMED_ENTRY_BYTES);
+              needsSecondChecksum.set(
+                  canRebuildGroups
+                      ? recordSize > MIN_SECTOR_BYTES
+                      : hasZeroedSector(bytes, (int) offset, recordSize));
             }
             return true;
           });
@@ -143,6 +153,15 @@ final class BitCorrection {
     }
     return state.secondChecksum.isPresent()
         ? state.secondChecksum.getAsInt() == LogRecords.computeSecondChecksum(bytes, checksumOffset)
-        : !isInLargeEntry.get();
+        : !needsSecondChecksum.get();
+  }
+
+  /** An unreadable or unwritten sector reads as zeros. A false correction may lie inside it. */
+  private static boolean hasZeroedSector(byte[] bytes, int offset, int length) {
+    int zeroCount = 0;
+    for (int index = offset; index < offset + length && zeroCount < MIN_SECTOR_BYTES / 2; index++) {
+      zeroCount = bytes[index] == 0 ? zeroCount + 1 : 0;
+    }
+    return zeroCount == MIN_SECTOR_BYTES / 2;
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class LogRecovery {
   private final LogState state;
   private final EndRecordFile.EndRecord end;
+  private final boolean canRebuildGroups;
 
   /** The segments that hold batches. */
   private final List<Segment> usedSegments = new ArrayList<>();
@@ -29,7 +30,8 @@ final class LogRecovery {
 
   private @Nullable CorruptStorageException gapError;
 
-  LogRecovery(LogState state, EndRecordFile.EndRecord end) {
+  LogRecovery(LogState state, EndRecordFile.EndRecord end, boolean canRebuildGroups) {
+    this.canRebuildGroups = canRebuildGroups;
     this.end = end;
     this.state = state;
   }
@@ -119,7 +121,7 @@ final class LogRecovery {
   }
 
   private @Nullable Batch correctBatch(Segment segment, long fileOffset) {
-    BitCorrection correction = BitCorrection.findCorrection(segment, fileOffset);
+    BitCorrection correction = BitCorrection.findCorrection(segment, fileOffset, canRebuildGroups);
     if (correction == null) {
       return null;
     }

@@ -19,6 +19,9 @@ public interface RecoveryHost {
    */
   LogPosition selectAppliedPosition(int groupId, long baseIndex);
 
+  /** Returns whether {@link #recordLoss} accepts a loss. */
+  boolean canRebuildGroups();
+
   /**
    * Records durably that the logs of {@code groupIds} may lack acknowledged entries, or throws
    * {@code cause}. A later opening need not report the loss again.

@@ -99,7 +99,7 @@ public final class WriteAheadLog implements AutoCloseable {
     this.backgroundExecutor = guard.guardExecutor(backgroundExecutor);
     this.endRecord = endRecord;
     EndRecordFile.EndRecord storedEnd = endRecord.readRecord();
-    LogRecovery recovery = new LogRecovery(state, storedEnd);
+    LogRecovery recovery = new LogRecovery(state, storedEnd, host.canRebuildGroups());
     recovery.replaySegments(files);
     List<Segment> usedSegments = recovery.getUsedSegments();
     Map<Integer, LogPosition> appliedPositions =

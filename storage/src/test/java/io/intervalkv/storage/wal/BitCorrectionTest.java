@@ -3,12 +3,17 @@ package io.intervalkv.storage.wal;
 import static io.intervalkv.storage.wal.TestEntries.assertSameEntries;
 import static io.intervalkv.storage.wal.TestEntries.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
+import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.memory.InMemoryDirectory;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Distinguishes one flipped bit from other damage with the same CRC-32C syndrome. */
 class BitCorrectionTest {
@@ -64,8 +70,55 @@ class BitCorrectionTest {
     assertThat(lostGroupIds).isEmpty();
   }
 
+  @Test
+  void correctsLargeEntryWithoutASecondChecksumIfItCannotBeRebuilt() {
+    LogEntry entry = writeBatch(LARGE_PAYLOAD_BYTES, /* hasSecondChecksum= */ false);
+    directory.flipBit(getSegmentName(), BATCH_OFFSET + PAYLOAD_OFFSET, 3);
+
+    assertSameEntries(recoverEntriesWithoutReplicas(), List.of(entry));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesZeroedSectorWithTheSyndromeOfOneBitIfItCannotBeRebuilt(boolean hasSecondChecksum) {
+    LogEntry entry = createEntry(1, 1, LARGE_PAYLOAD_BYTES);
+    Arrays.fill(entry.payload(), 0, 512, (byte) 0);
+    ByteBuffer.wrap(entry.payload())
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putLong(256, REFLECTED_CRC32C_GENERATOR - 1);
+    writeBatch(entry, hasSecondChecksum);
+    try (StorageFile file = directory.openFile(getSegmentName())) {
+      file.writeBytes(BATCH_OFFSET + PAYLOAD_OFFSET, new byte[400], 0, 400);
+    }
+
+    assertThatThrownBy(this::recoverEntriesWithoutReplicas)
+        .isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a second checksum or a replica, nothing tells this damage from one bit",
+      withExceptions = AssertionError.class)
+  void refusesAnyOtherDamageWithoutASecondChecksumIfItCannotBeRebuilt() {
+    writeBatch(LARGE_PAYLOAD_BYTES, /* hasSecondChecksum= */ false);
+    injectDamageWithTheSyndromeOfOneBit();
+
+    assertThatThrownBy(this::recoverEntriesWithoutReplicas)
+        .isInstanceOf(CorruptStorageException.class);
+  }
+
+  private List<LogEntry> recoverEntriesWithoutReplicas() {
+    return scheduler
+        .openLog(directory, SETTINGS, Map.of(GROUP_ID, LogPosition.START))
+        .takeRecoveredLog(GROUP_ID)
+        .entries();
+  }
+
   private LogEntry writeBatch(int payloadBytes, boolean hasSecondChecksum) {
-    LogEntry entry = createEntry(1, 1, payloadBytes);
+    return writeBatch(createEntry(1, 1, payloadBytes), hasSecondChecksum);
+  }
+
+  private LogEntry writeBatch(LogEntry entry, boolean hasSecondChecksum) {
     scheduler.openLog(directory, SETTINGS, Map.of()).getLogStore(GROUP_ID).appendEntry(entry);
     scheduler.runUntilIdle();
     if (!hasSecondChecksum) {

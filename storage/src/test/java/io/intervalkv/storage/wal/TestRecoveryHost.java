@@ -30,6 +30,11 @@ record TestRecoveryHost(
   }
 
   @Override
+  public boolean canRebuildGroups() {
+    return lostGroupIds != null;
+  }
+
+  @Override
   public void recordLoss(Set<Integer> groupIds, CorruptStorageException cause) {
     if (lostGroupIds == null) {
       throw cause;
