@@ -51,6 +51,7 @@ final class NettyConnection
 
   private @Nullable ConnectionListener listener;
   private long sendCreditBytes;
+  private long partialFrameNanos;
   private int receiveCreditBytes;
   private boolean isClosed;
   private boolean hasPendingReply;
@@ -115,6 +116,11 @@ final class NettyConnection
   @Override
   public long getQueuedBytes() {
     return isClosed ? 0 : queue.getSizeBytes() + output.getPipelineBytes();
+  }
+
+  @Override
+  public long getPartialFrameNanos() {
+    return partialFrameNanos;
   }
 
   @Override
@@ -203,6 +209,7 @@ final class NettyConnection
         break;
       }
       releaseLargeFrame();
+      partialFrameNanos = 0;
       if (listener != null) {
         listener.handleFrame(frame);
       }
@@ -211,6 +218,7 @@ final class NettyConnection
       return;
     }
     input.discardConsumedBytes();
+    partialFrameNanos = input.isEmpty() ? 0 : loop.getMonotonicNanos();
     if (input.isEmpty()) {
       detachDecoder();
       loop.bufferPool.releaseDecoder(input);

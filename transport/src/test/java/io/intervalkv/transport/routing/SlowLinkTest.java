@@ -1,0 +1,134 @@
+package io.intervalkv.transport.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.testing.ManualEventLoop;
+import io.intervalkv.transport.testing.ScriptedCluster;
+import io.intervalkv.transport.testing.ScriptedCluster.Call;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Frames that need seconds on the link to the leader. Times in these tests are simulated. */
+class SlowLinkTest {
+  private static final Reply SUCCESS = new Reply.WatermarkReply(7, 0);
+  private static final int LEADER_NODE_ID = 1;
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final ManualEventLoop loop = cluster.loop;
+  private final RecordingReplyHandler handler = new RecordingReplyHandler();
+  private final ShardRouter router = new ShardRouter(loop, cluster, cluster.map, Endpoints.NONE);
+
+  @BeforeEach
+  void redirectToLeader() {
+    // The replies to probes queue behind the slow frame.
+    cluster.replyDelayNanosByNodeId.put(LEADER_NODE_ID, TimeUnit.MINUTES.toNanos(1));
+    int leaderEndpoint = ScriptedCluster.getEndpoint(LEADER_NODE_ID);
+    cluster.script =
+        call -> {
+          if (call.nodeId() != LEADER_NODE_ID && !isRelayed(call)) {
+            call.sendReply(new Reply.Failure(ErrorCode.NOT_LEADER, leaderEndpoint, "follower"));
+          }
+        };
+  }
+
+  @Test
+  void receivesASlowReplyWithoutAResendOrARelay() {
+    Call call = sendRequest(20_000);
+    receivePartialReply(7000);
+    sendRequest(20_000);
+    completeReply(call);
+
+    assertThat(handler.replies).containsExactly(SUCCESS);
+    assertThat(cluster.calls).noneMatch(SlowLinkTest::isRelayed);
+    assertThat(countLeaderCopies(call)).isOne();
+  }
+
+  @Test
+  void relaysAndReconnectsIfAReplyStopsArriving() {
+    Call call = sendRequest(20_000);
+    receivePartialReply(1000);
+    loop.advanceMillis(1000);
+    assertThat(cluster.calls).anyMatch(SlowLinkTest::isRelayed);
+
+    loop.advanceMillis(9000);
+    completeReply(call);
+    assertThat(handler.replies).as("replies of the closed connection").isEmpty();
+  }
+
+  @Test
+  void replacesAConnectionThatTheReplyToAnExpiredRequestOccupies() {
+    sendRequest(6000);
+    receivePartialReply(5500);
+    Call laterCall = sendRequest(20_000);
+    receivePartialReply(1000);
+    completeReply(laterCall);
+
+    assertThat(handler.replies).as("replies of the closed connection").isEmpty();
+    assertThat(countLeaderCopies(laterCall)).isGreaterThan(1);
+  }
+
+  @Test
+  void resendsADroppedRequestWhileOtherRepliesComplete() {
+    Call droppedCall = sendRequest(20_000);
+    for (int index = 0; index < 50; index++) {
+      completeReply(sendRequest(20_000));
+      receivePartialReply(10);
+    }
+
+    assertThat(countLeaderCopies(droppedCall)).isGreaterThan(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A session sees no progress of its request, or of a reply on its way to a proxy",
+      withExceptions = AssertionError.class)
+  void keepsTheConnectionDuringASlowTransferWithoutReceivedBytes() {
+    Call call = sendRequest(20_000);
+    loop.advanceMillis(10_000);
+    completeReply(call);
+
+    assertThat(handler.replies).containsExactly(SUCCESS);
+  }
+
+  /** Returns the leader's latest call. */
+  private Call sendRequest(int timeoutMillis) {
+    router.sendRequest(
+        1, new Request.ReportResolved(1, 0, 0), loop.getNanosAfterMillis(timeoutMillis), handler);
+    loop.advanceMillis(1);
+    return cluster.calls.stream()
+        .filter(call -> call.nodeId() == LEADER_NODE_ID)
+        .reduce((earlier, later) -> later)
+        .orElseThrow();
+  }
+
+  private void receivePartialReply(int durationMillis) {
+    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+      cluster.partialFrameNanosByNodeId.put(LEADER_NODE_ID, loop.getMonotonicNanos());
+      loop.advanceMillis(10);
+    }
+  }
+
+  private void completeReply(Call call) {
+    Long delayNanos = cluster.replyDelayNanosByNodeId.remove(LEADER_NODE_ID);
+    call.sendReply(SUCCESS);
+    cluster.replyDelayNanosByNodeId.put(LEADER_NODE_ID, delayNanos);
+    loop.advanceMillis(1);
+  }
+
+  private long countLeaderCopies(Call original) {
+    return cluster.calls.stream()
+        .filter(call -> call.nodeId() == LEADER_NODE_ID)
+        .filter(call -> call.frame().requestId() == original.frame().requestId())
+        .count();
+  }
+
+  private static boolean isRelayed(Call call) {
+    return call.frame().unreachableEndpoint() != Endpoints.NONE;
+  }
+}
