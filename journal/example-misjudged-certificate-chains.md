@@ -8,6 +8,8 @@ lacked `clientAuth`, or had an issuer that is no authority. Its next connection 
 **Fix.** It also checks the role, the extended key usage and the intermediates' CA flag, and searches the path in any order.
 It checks neither basic key usages nor path length or name constraints, which Node.js 20 does not expose. `intervalkv certificates check` runs the JDK's validation.
 
-**Test.** Four chain cases of `examples/node/tls.test.js` fail without the fix. In the rerun, the session agreed with `certificates check` on all 15 directories.
+The first version accepted a role beside a second `OU`, or in a multi-valued RDN, which an independent tester found.
+
+**Test.** Six chain cases of `examples/node/tls.test.js` fail without the fix. In the rerun, the session agreed with `certificates check` on all 15 directories.
 
 **Cost.** None was measured.

@@ -6,7 +6,9 @@ on the healthy gateway, the next transaction timed out on the partitioned one (3
 **Cause.** Every `UNAVAILABLE` selected the next gateway, although a slow body or an unavailable shard causes it too. A late error of a former gateway also changed the selection.
 
 **Fix.** After `UNAVAILABLE` or `OUTCOME_UNKNOWN`, the session returns to a gateway that has failed before only once that has read a random key.
-Only an error of the present gateway changes the selection. A broken stream still selects the next gateway without a probe.
+Only an error of the present gateway changes the selection. A stream that breaks before the timeout still selects the next gateway without a probe.
+The first version did so also after the timeout, which an independent tester showed with a body that blocked the event loop.
+Its test is "does not return to a failed gateway if a stream breaks after the timeout".
 
 **Tests.** `reservations.test.js`: "returns to a failed gateway only if it reaches the cluster" and "a late error of a former gateway does not change the gateway".
 Both fail without the fix. In the rerun, only the slow bodies failed.

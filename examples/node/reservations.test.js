@@ -237,6 +237,22 @@ test('returns to a failed gateway only if it reaches the cluster', async (contex
   assert.deepEqual(values, ['first']);
 });
 
+test('does not return to a failed gateway if a stream breaks after the timeout', async (context) => {
+  const first = await startMockGateway(context, 'first', true);
+  let streamCount = 0;
+  const address = await startFakeGateway(context, (stream) => {
+    if (++streamCount > 1) return stream.write({ rows: { rows: [{ data: Buffer.from('second') }] } });
+    const getRealTime = Date.now;
+    context.mock.method(Date, 'now', () => getRealTime() + TIMEOUT_MS);
+    return stream.end();
+  });
+  const session = openMockSession(context, [first, { address }]);
+  await assert.rejects(readValues(session, ['key']), { code: 'UNAVAILABLE' });
+
+  await assert.rejects(readValues(session, ['key']), { message: /ended the stream/ });
+  assert.deepEqual(await readValues(session, ['key']), ['second']);
+});
+
 test('a late error of a former gateway does not change the gateway', async (context) => {
   const first = await startMockGateway(context, 'first', true);
   const second = await startMockGateway(context, 'second', true);

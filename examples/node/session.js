@@ -30,7 +30,7 @@ const UNCONNECTED_STATES = [IDLE, CONNECTING, TRANSIENT_FAILURE];
 const PEM_CERTIFICATE = /-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----/g;
 // The OIDs of clientAuth and anyExtendedKeyUsage.
 const CLIENT_KEY_USAGES = ['1.3.6.1.5.5.7.3.2', '2.5.29.37.0'];
-const CLIENT_ROLE = /\bOU=(client|proxy|administrator|node)($| \+ )/m;
+const CLIENT_ROLE = /^OU=(client|proxy|administrator|node)$/;
 const BACKOFF_MS = 50;
 // Lets the gateway time out first, because its error names the cause.
 const DEADLINE_MARGIN_MS = 1000;
@@ -119,7 +119,7 @@ export function isChainValid([authorities, , certificateChain]) {
   const isCurrent = ({ validFrom, validTo }) =>
     Date.parse(validFrom) <= Date.now() && Date.now() <= Date.parse(validTo);
   const [holder, ...intermediates] = parseCertificates(certificateChain);
-  if (!holder || !isCurrent(holder) || !CLIENT_ROLE.test(holder.subject)) return false;
+  if (!holder || !isCurrent(holder) || !hasClientRole(holder)) return false;
   if (holder.keyUsage?.every((usage) => !CLIENT_KEY_USAGES.includes(usage))) return false;
   const issuers = new Set(parseCertificates(authorities).filter(isCurrent));
   // The loop also visits the issuers that it adds, so the intermediates may have any order.
@@ -130,6 +130,13 @@ export function isChainValid([authorities, , certificateChain]) {
     }
   }
   return false;
+}
+
+/** Like a gateway, this reads only the alphabetically first attribute of a multi-valued RDN. */
+function hasClientRole({ subject }) {
+  const attributes = subject.split('\n').map((rdn) => rdn.split(' + ').sort()[0]);
+  const units = attributes.filter((attribute) => attribute.startsWith('OU='));
+  return units.length === 1 && CLIENT_ROLE.test(units[0]);
 }
 
 /** The channel to one gateway. Cancels its calls if the gateway stops answering. */
@@ -241,7 +248,8 @@ export class Session {
         return await this.#runStream(gatewayIndex, body, deadline);
       } catch (error) {
         if (!(error instanceof StreamBroken)) throw error;
-        await this.#failOver(gatewayIndex);
+        if (Date.now() < deadline) await this.#failOver(gatewayIndex);
+        else await this.#handleTimeout(gatewayIndex);
         if (CERTIFICATE_REFUSALS.includes(error.cause?.code)) {
           throw new DatabaseError({ code: 'FAILED', message: error.message });
         }
@@ -338,10 +346,7 @@ export class Session {
     if (response.result === 'retry') throw new AttemptAborted(response.retry.reason);
     if (response.result !== 'error') return response;
     if (response.error.code === 'OUTCOME_UNKNOWN') await this.#selectGateway(gatewayIndex);
-    if (response.error.code === 'UNAVAILABLE') {
-      // The timeout has expired, so slow probes continue in the background.
-      await Promise.race([this.#selectGateway(gatewayIndex), sleep(BACKOFF_MS)]);
-    }
+    if (response.error.code === 'UNAVAILABLE') await this.#handleTimeout(gatewayIndex);
     throw new DatabaseError(response.error, response.transactionId);
   }
 
@@ -362,6 +367,11 @@ export class Session {
       const isUsable = !gateway.hasFailed || (await gateway.probeCluster());
       if (isUsable && this.#gatewayIndex === failedIndex) this.#gatewayIndex = index;
     }
+  }
+
+  /** Slow probes continue in the background, because the caller's timeout has expired. */
+  async #handleTimeout(failedIndex) {
+    await Promise.race([this.#selectGateway(failedIndex), sleep(BACKOFF_MS)]);
   }
 
   async #failOver(failedIndex) {

@@ -77,6 +77,8 @@ for (const [isValid, authorities, chain] of [
   [false, ['root'], ['leaf-signed', 'administrator']],
   [false, ['root'], ['server-only']],
   [false, ['root'], ['monitor']],
+  [false, ['root'], ['two-units']],
+  [false, ['root'], ['multi-valued']],
 ]) {
   test(`the chain [${chain}] is ${isValid ? 'valid' : 'invalid'} under [${authorities}]`, () => {
     assert.equal(isChainValid([readCertificates(authorities), '', readCertificates(chain)]), isValid);
