@@ -14,6 +14,8 @@ import io.intervalkv.simulation.runtime.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The status must not report more tolerated failures than the cluster survives. */
 class HealthReportTest {
@@ -50,6 +52,24 @@ class HealthReportTest {
 
     assertThat(cluster.findLeader(1)).contains(leader);
     assertThat(loadStatus().getShardHealth().get(1).getToleratedFailureCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void countsNoReplicaWhileAllDisksHang(int nodeCount) {
+    startCluster(nodeCount, nodeCount);
+    List<Machine> machines = cluster.getNodes().stream().map(SimulatedNode::getMachine).toList();
+
+    machines.forEach(machine -> machine.setDiskLatencyNanos(Duration.ofSeconds(40).toNanos()));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+
+    assertThat(loadStatus().getShardHealth())
+        .extracting(ClusterStatus.ShardHealth::healthyReplicaCount)
+        .containsOnly(0);
+
+    machines.forEach(machine -> machine.setDiskLatencyNanos(Duration.ofMillis(1).toNanos()));
+    cluster.getScheduler().advanceTime(Duration.ofMinutes(2));
+    assertThat(loadStatus().isHealthy()).isTrue();
   }
 
   @Test

@@ -44,7 +44,7 @@ public final class CounterNames {
   /** Not a total: the replicas that wait for an unreachable member, or for a disk confirmation. */
   public static final String UNCONFIRMED_REPLICAS = "unconfirmed_replicas";
 
-  /** Not a total: the serving leaders that have not stored what they committed 2 seconds ago. */
+  /** Not a total: the serving leaders whose log has stalled or lagged for 2 seconds. */
   public static final String LAGGING_LEADERS = "lagging_leaders";
 
   /** Logs that were opened without proof that their discarded tail was never acknowledged. */

@@ -386,6 +386,11 @@ final class LoopRuntime
   }
 
   @Override
+  public long getLogStallNanos() {
+    return storage.getLogStallNanos();
+  }
+
+  @Override
   public boolean admitEntry(int payloadBytes) {
     boolean isAdmitted = storage.admitEntry(payloadBytes);
     if (isAdmitted) {

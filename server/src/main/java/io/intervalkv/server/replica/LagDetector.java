@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Tells whether a replica has stored and applied what its leader had committed 2 seconds ago. */
 final class LagDetector {
-  private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A commit index of the leader, and when it was sampled; 0 before the first sample. */
   private long targetIndex;

@@ -26,6 +26,9 @@ public interface ReplicaEnvironment extends LoopContext {
    */
   boolean admitEntry(int payloadBytes);
 
+  /** Returns for how long the loop's log has had pending writes without finishing one. */
+  long getLogStallNanos();
+
   RestartCheck getRestartCheck();
 
   /** Reports a committed map. A later epoch takes effect once the node has stored it. */
