@@ -21,7 +21,6 @@ public final class BackupReader {
   private final Manifest manifest;
   private final TransferSettings settings;
   private final List<VerifiedChecksums> verifiedChecksums;
-  private volatile boolean hasApplicationRows;
 
   BackupReader(Path directory, TransferSettings settings) throws IOException {
     this.directory = directory;
@@ -60,17 +59,7 @@ public final class BackupReader {
     visitBlocks(
         "verification",
         new long[manifest.files().size()],
-        (fileIndex, _, block) -> {
-          verifiedChecksums.get(fileIndex).addChecksum(block.checksum());
-          if (block.rows().stream().anyMatch(row -> !row.key().isInReservedNamespace())) {
-            hasApplicationRows = true;
-          }
-        });
-  }
-
-  /** Returns whether {@link #verifyFiles} has read a row outside the reserved namespaces. */
-  boolean hasApplicationRows() {
-    return hasApplicationRows;
+        (fileIndex, _, block) -> verifiedChecksums.get(fileIndex).addChecksum(block.checksum()));
   }
 
   /**

@@ -3,15 +3,16 @@ package io.intervalkv.backup;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.RestoreInProgressException;
-import io.intervalkv.client.tooling.RestoreRefusedException;
 import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Gives an empty cluster with any shard count the state of a backup. Meanwhile its nodes serve only
@@ -38,11 +39,7 @@ public final class Restore {
                 settings, () -> run.beginWriting(backupId, path, isResumeAllowed));
         BatchWriter writer = createWriter(database, settings, record);
         if (record.phase() == Phase.COMPLETE) {
-          // A later restore that died before its lock has left no record.
-          if (isClusterEmpty(run, backupId, settings) && reader.hasApplicationRows()) {
-            throw new TransferException(
-                "the cluster has no incomplete restore, and nothing was written; an earlier restore of this backup is complete, but all its rows were deleted; to restore it again, omit --resume");
-          }
+          requireAnyRestoredRow(database, reader, settings);
           settings.log().accept("the restore was already complete, so nothing was written");
         } else {
           writeBlocks(reader, writer);
@@ -81,17 +78,56 @@ public final class Restore {
     }
   }
 
-  private static boolean isClusterEmpty(RestoreRun run, String backupId, TransferSettings settings)
+  /**
+   * Throws if the backup has rows of applications, and all their keys are absent. A second restore
+   * may then have died before its lock, which leaves the completion of the first one recorded.
+   */
+  private static void requireAnyRestoredRow(
+      Database database, BackupReader reader, TransferSettings settings)
+      throws IOException, InterruptedException {
+    Throttle throttle = Throttle.createForReads(database, settings);
+    AtomicBoolean hasApplicationRows = new AtomicBoolean();
+    AtomicBoolean isRowPresent = new AtomicBoolean();
+    reader.visitVerifiedBlocks(
+        "comparison",
+        new long[reader.getManifest().files().size()],
+        (fileIndex, offset, block) -> {
+          List<Row> rows =
+              block.rows().stream().filter(row -> !row.key().isInReservedNamespace()).toList();
+          if (rows.isEmpty() || isRowPresent.get()) {
+            return;
+          }
+          hasApplicationRows.set(true);
+          throttle.waitForBatch(
+              rows.size(), rows.stream().mapToLong(row -> row.key().getSizeBytes()).sum());
+          if (hasAnyKey(
+              database, new Batch(fileIndex, offset, block.endOffset(), rows), settings)) {
+            isRowPresent.set(true);
+          }
+        });
+    if (hasApplicationRows.get() && !isRowPresent.get()) {
+      throw new TransferException(
+          "the cluster has no incomplete restore, and nothing was written; an earlier restore of this backup is complete, but all its rows were deleted; to restore it again, omit --resume");
+    }
+  }
+
+  private static boolean hasAnyKey(Database database, Batch batch, TransferSettings settings)
       throws InterruptedException {
+    List<Key> keys = batch.rows().stream().map(Row::key).toList();
+    AtomicBoolean isPresent = new AtomicBoolean();
     try {
-      Retries.awaitWithRetries(
-          settings, () -> run.checkCluster(backupId, /* isResumeAllowed= */ false));
+      new ReadMeter(batch)
+          .runTransaction(
+              database,
+              settings,
+              view ->
+                  isPresent.set(
+                      view.getAllVersioned(keys).stream()
+                          .anyMatch(row -> row.typedValue() != null)));
+      return isPresent.get();
+    } catch (ReadMeter.ReadLimitException _) {
+      // Only existing values can exceed the limit.
       return true;
-    } catch (TransferException exception) {
-      if (exception.getCause() instanceof RestoreRefusedException) {
-        return false;
-      }
-      throw exception;
     }
   }
 

@@ -100,6 +100,10 @@ class RestoreTest extends ClusterFixture {
 
     assertThatThrownBy(() -> restoreBackup(directory, RESUMING))
         .hasMessageContaining("omit --resume");
+    writeCounters(database, Map.of(Key.of("unrelated"), 1L));
+    assertThatThrownBy(() -> restoreBackup(directory, RESUMING))
+        .hasMessageContaining("omit --resume");
+    deleteRow(Key.of("unrelated"));
     assertThat(readCounters()).isEmpty();
 
     restoreBackup(directory, STARTING);
