@@ -1,26 +1,18 @@
-# An empty node joined the former cluster
+# An empty node joins the former cluster
 
 **Found by** an independent tester, who restored a backup into a new cluster at the same addresses. A dead member of the former cluster returned. Later, a node
 started empty while its contacts were down, and joined the former cluster. With its contacts up, it could exit with "cannot choose between two clusters".
 
-**Cause.** An empty node trusted any sender whose map listed its address as much as its configured contacts.
+**Cause.** An empty node trusts any sender whose map lists its address.
 
-**Fix.** A report of a node that is no contact is judged by the contacts that its map lists:
+**Fixed: with its contacts up.** The node ignores a sender whose map lists a contact that now belongs to another cluster with the node's address.
+`FormationTest.ignoresMemberOfFormerCluster` shows it. No cost was measured.
 
-| Listed contacts | Result |
+**Open: with its contacts down** (`ignoresFormerClusterWhileItsContactsAreDown`).
+
+| Attempt | Result |
 |---|---|
-| One reports the same cluster | The node joins |
-| One reports another cluster that lists the node | The report is ignored |
-| One is silent | The node joins only if the metadata shard answers |
-| All are empty, or none is listed | The node joins, because no contact can ever confirm the cluster |
+| While a listed contact is silent, join only if the metadata shard answers | Built, and undone. A second tester restarted a cluster whose contacts were drained and stopped, with one disk empty. The restart checks of all shards waited for the empty node, which waited for shard 0. `rejoinsRestartedClusterWhileItsOnlyContactIsDown` covers that case |
+| Also join if a majority of shard 0's members report the cluster | Not built. While shard 0 lacks its majority, the restart checks of the data shards would still wait |
 
-For the last row, an empty node that a member has contacted now answers polls, except those of the founder. Only the founder's polls can form a cluster.
-
-**Tests.** `FormationTest.ignoresMemberOfFormerCluster` fails without the fix. `findsEmptyInitialNodesThatStartOneByOne` and
-`rejoinsServingClusterWhileItsOnlyContactIsDown` cover the joins that must remain.
-
-**Cost.** An empty node waits while a listed contact is silent, no other is a running member, and shard 0 has no leader. `--join` with a running member ends the wait.
-No format changed.
-
-**Open.** While its contacts are down, a node still joins a former cluster that serves shard 0 or lists none of them (`ignoresFormerClusterThatListsNoContact`).
-It receives the same messages from its own cluster after its contacts have failed or were removed, and must rejoin then. Only a cluster id in its flags would separate the two.
+The node receives the same messages from a former cluster as from the survivors of its own, which need it. Only a cluster id in its flags would separate the two.

@@ -156,10 +156,12 @@ class FormationTest {
   }
 
   @Test
-  void rejoinsServingClusterWhileItsOnlyContactIsDown() {
+  void rejoinsRestartedClusterWhileItsOnlyContactIsDown() {
     long clusterId = formCluster();
     SimulatedNode contact = addLaterNode();
     contact.kill();
+    nodes.forEach(SimulatedNode::kill);
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
 
     restartEmpty(2, new ClusterSource.Join(List.of(contact.getConfig().advertisedAddress())));
 
@@ -170,29 +172,28 @@ class FormationTest {
   @CsvSource({"0, false", "2, false", "2, true"})
   void ignoresMemberOfFormerCluster(int nodeIndex, boolean hasJoinFlag) {
     long clusterId = replaceClusterBesideFormerMember();
-    nodes.forEach(SimulatedNode::kill);
-    ClusterSource source =
-        hasJoinFlag ? new ClusterSource.Join(addresses) : new ClusterSettings(addresses, 3);
+    // The former member contacts the node before any poll is answered.
+    FrameRule polls =
+        cluster.getNetwork().holdFrames(frame -> frame.purpose() == Handshake.Purpose.BOOTSTRAP);
 
-    restartEmpty(nodeIndex, source);
+    restartEmpty(
+        nodeIndex,
+        hasJoinFlag ? new ClusterSource.Join(addresses) : new ClusterSettings(addresses, 3));
     scheduler.advanceTime(OBSERVATION_PERIOD);
-    assertThat(nodes.get(nodeIndex).listMaps()).isEmpty();
-    nodes.stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
-    waitForMembers(clusterId);
+    polls.remove();
 
-    restartEmpty(nodeIndex, source);
     waitForMembers(clusterId);
   }
 
   @Test
   @ExpectedToFail(
-      value = "Its flags name no cluster, and the former map lists none of its contacts",
+      value = "Its flags name no cluster, so it trusts any member whose map lists it",
       withExceptions = AssertionError.class)
-  void ignoresFormerClusterThatListsNoContact() {
+  void ignoresFormerClusterWhileItsContactsAreDown() {
     replaceClusterBesideFormerMember();
     nodes.forEach(SimulatedNode::kill);
 
-    restartEmpty(2, new ClusterSource.Join(List.of(new NodeAddress("node5", 7400))));
+    restartEmpty(2, new ClusterSettings(addresses, 3));
     scheduler.advanceTime(OBSERVATION_PERIOD);
 
     assertThat(nodes.get(2).listMaps()).isEmpty();

@@ -32,16 +32,12 @@ import org.slf4j.LoggerFactory;
  * repeated after the founder has lost its disk:
  *
  * <ol>
- *   <li>A node reports only durable state, and does not answer the founder while it joins a
- *       cluster.
+ *   <li>A node reports only durable state, and does not answer while it joins a cluster.
  *   <li>A node that tells the founder that it is unformatted starts a new round, and so ignores
  *       clusters in reports that were already in flight.
  *   <li>The founder needs two consecutive rounds in which all nodes are unformatted and keep their
  *       disk ids. All of them were then unformatted at one instant, between the rounds.
  * </ol>
- *
- * <p>A member that is no contact may belong to a former cluster at the same addresses. While a
- * contact in its map is silent, the node adopts its cluster only if the metadata shard answers.
  *
  * <p>A node with {@link ClusterSource.Join} answers no poll until it has a cluster. If the metadata
  * shard's map lacks its address, it registers as a new member.
@@ -170,14 +166,10 @@ public final class ClusterFormation {
           new FormationReport(
               poll.roundId(), record.diskId(), localNode, cluster.founding().settings(), cluster));
     }
-    if (!(source instanceof ClusterSettings settings)) {
+    if (!canFormCluster(record) || !(source instanceof ClusterSettings settings)) {
       return Optional.empty();
     }
-    boolean isFromFounder = settings.findNodeId(poll.sender()) == Founder.NODE_ID;
-    if (isFromFounder && !canFormCluster(record)) {
-      return Optional.empty();
-    }
-    if (isFromFounder && founder == null) {
+    if (founder == null && settings.findNodeId(poll.sender()) == Founder.NODE_ID) {
       schedule.startRound();
     }
     return Optional.of(
@@ -308,25 +300,17 @@ public final class ClusterFormation {
     Optional<NodeInfo> member = cluster.map().findNode(localNode.address());
     boolean isListed =
         member.filter(node -> SettingsCheck.hasEqualSettings(node, localNode)).isPresent();
-    boolean mayBeFormerCluster = schedule.mayBeFormerCluster(cluster.map(), source.contacts());
     if (isListed
-        && !mayBeFormerCluster
         && member.orElseThrow().loopCount() <= localNode.loopCount()
         && source instanceof ClusterSettings) {
       adoptCluster(record, sender, cluster, /* isIdConfirmed= */ false);
       return;
     }
-    if (!mayBeFormerCluster) {
-      SettingsCheck.verifySettings("the node at " + sender.address, cluster, source);
-    }
+    SettingsCheck.verifySettings("the node at " + sender.address, cluster, source);
     if (member.isEmpty() && source instanceof ClusterSource.Join join) {
       ShardMemory.verifyNewMember(cluster.map(), join.heapBytes());
     }
-    sender.waitReason =
-        "its metadata shard has not answered yet"
-            + (mayBeFormerCluster
-                ? ", and it may belong to a former cluster; if it does not, name it in --join"
-                : "");
+    sender.waitReason = "its metadata shard has not answered yet";
     pendingClusterId = cluster.map().getClusterId();
     isJoinRequestPending = true;
     JoinRequest.sendRequest(
@@ -338,7 +322,7 @@ public final class ClusterFormation {
             : new Request.ListNodes(),
         map -> adoptCluster(record, sender, cluster.withMap(map), /* isIdConfirmed= */ true),
         error -> {
-          if (isListed && !mayBeFormerCluster) {
+          if (isListed) {
             adoptCluster(record, sender, cluster, /* isIdConfirmed= */ false);
             return;
           }

@@ -8,10 +8,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -48,9 +46,6 @@ final class PollSchedule {
 
   /** The polled members that are not configured contacts, oldest first. */
   private final Deque<PolledNode> discoveredNodes = new ArrayDeque<>();
-
-  /** The nodes whose latest report had no cluster. It outlasts rounds and rotations. */
-  private final Set<NodeAddress> unformattedAddresses = new HashSet<>();
 
   private long nextRotationNanos;
   private long roundId;
@@ -118,10 +113,8 @@ final class PollSchedule {
     sender.roundReport = report;
     KnownCluster cluster = report.cluster();
     if (cluster == null) {
-      unformattedAddresses.add(sender.address);
       return true;
     }
-    unformattedAddresses.remove(sender.address);
     if (isInFormerCluster(sender)) {
       return false;
     }
@@ -132,20 +125,6 @@ final class PollSchedule {
       firstClusterReportNanos = OptionalLong.of(loop.getMonotonicNanos());
     }
     return true;
-  }
-
-  /**
-   * Returns whether {@code map} may be that of a former cluster at the same addresses: none of the
-   * {@code contacts} has reported its cluster, and one that it lists may hold another.
-   */
-  boolean mayBeFormerCluster(ClusterMap map, List<NodeAddress> contacts) {
-    return polledNodes.stream()
-            .map(PollSchedule::findReportedMap)
-            .noneMatch(other -> other != null && other.getClusterId() == map.getClusterId())
-        && contacts.stream()
-            .filter(address -> !address.equals(localNode.address()))
-            .filter(address -> !unformattedAddresses.contains(address))
-            .anyMatch(address -> map.findNode(address).isPresent());
   }
 
   /**
