@@ -54,6 +54,12 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
+        <!-- The targets of the manual's links. -->
+        <include>gateway/src/main/proto/**</include>
+        <include>journal/**</include>
+        <include>local-cluster/src/main/resources/**/node-jvm.options</include>
+        <include>packaging/prometheus/alerts.yml</include>
+        <include>peers/src/main/resources/**/defaults.properties</include>
       </includes>
       <excludes>
         <exclude>examples/*/target/**</exclude>
