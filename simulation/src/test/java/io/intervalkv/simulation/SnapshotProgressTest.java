@@ -41,7 +41,11 @@ class SnapshotProgressTest {
   private int writeCount;
 
   static ClusterConfiguration createConfiguration() {
-    ClusterConfiguration base = ClusterConfiguration.DEFAULT.withSize(5, 1);
+    return createConfiguration(1, TIMEOUT);
+  }
+
+  static ClusterConfiguration createConfiguration(int shardCount, Duration progressTimeout) {
+    ClusterConfiguration base = ClusterConfiguration.DEFAULT.withSize(5, shardCount);
     NodeTuning defaults = base.tuning();
     NodeTuning tuning =
         new NodeTuning(
@@ -56,13 +60,13 @@ class SnapshotProgressTest {
                 4,
                 Duration.ofMillis(500),
                 TIMEOUT,
-                TIMEOUT,
+                progressTimeout,
                 SnapshotSettings.DEFAULT.spaceRetryDelay()),
             defaults.requestLimits(),
             /* maxReplayBytes= */ 16 << 10);
     return new ClusterConfiguration(
         base.loopCounts(),
-        1,
+        shardCount,
         5,
         base.networkLatency(),
         base.diskLatency(),

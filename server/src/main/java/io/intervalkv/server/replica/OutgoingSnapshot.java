@@ -1,5 +1,6 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.server.peer.Peer;
@@ -80,6 +81,15 @@ final class OutgoingSnapshot {
 
   boolean isAccepted() {
     return nextChunkNumber > 0;
+  }
+
+  /** Returns whether the receiver has written no chunk for the silence timeout. */
+  boolean isStalled(long nowNanos) {
+    return reader != null && nowNanos - lastProgressNanos > settings.silenceTimeout().toNanos();
+  }
+
+  int getReceiverNodeId() {
+    return Endpoints.getNodeId(receiver.getEndpoint());
   }
 
   long getTerm() {
