@@ -9,10 +9,12 @@ import java.util.TreeMap;
 final class Election {
   private final ReplicaContext context;
   private final VoteRequest request;
+  private final boolean isUnanimityRequired;
   private final Map<Integer, Credential> supporters = new TreeMap<>();
 
-  Election(ReplicaContext context, boolean isPreVote) {
+  Election(ReplicaContext context, boolean isPreVote, boolean isUnanimityRequired) {
     this.context = context;
+    this.isUnanimityRequired = isUnanimityRequired;
     EntryBuffer entries = context.log.getEntries();
     long term = context.getTerm() + (isPreVote ? 1 : 0);
     request =
@@ -59,18 +61,12 @@ final class Election {
   }
 
   boolean isWon() {
-    return hasTrustedMajority() || context.quorumRules.isUnanimous(supporters);
+    return isWonByMajority() || context.quorumRules.isUnanimous(supporters);
   }
 
-  boolean hasTrustedMajority() {
-    return context
-        .log
-        .getMembership()
-        .isQuorum(
-            voterId -> {
-              Credential credential = supporters.get(voterId);
-              return credential != null && context.quorumRules.isTrusted(voterId, credential);
-            });
+  boolean isWonByMajority() {
+    return !isUnanimityRequired
+        && context.quorumRules.hasMajority(supporters, context.quorumRules::isTrusted);
   }
 
   /** Returns the credentials of the granted votes, by member id. */

@@ -98,6 +98,7 @@ final class Follower {
             context.admission.getCredential(),
             getMatchIndex(),
             context.stateMachineStatus == StateMachineStatus.SNAPSHOT_REQUIRED,
+            context.stateMachineStatus == StateMachineStatus.INSTALLING_SNAPSHOT,
             context.termState.isVoteFloorRaised()));
   }
 

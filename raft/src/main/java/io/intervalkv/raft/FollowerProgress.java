@@ -11,6 +11,7 @@ final class FollowerProgress {
   final AppendStream stream;
   boolean isVoter;
   boolean isSnapshotRequired;
+  boolean isInstallingSnapshot;
   boolean isVoteFloorRaised;
 
   private final ReplicaContext context;
@@ -84,6 +85,11 @@ final class FollowerProgress {
 
   boolean isInActiveQuorum() {
     return isVoter && isWithinTimeout(lastQuorumResponseNanos);
+  }
+
+  /** Returns whether the member stores no entry until a snapshot has ended. */
+  boolean isBlockedBySnapshot() {
+    return isSnapshotRequired || isInstallingSnapshot || stream.isSendingSnapshot();
   }
 
   FollowerStatus getStatus() {

@@ -8,6 +8,7 @@ import io.intervalkv.raft.RaftMessage.TimeoutNow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class Leader {
   private final IntPredicate activityCheck = this::isActive;
   private boolean isVoter;
 
-  /** Whether the election had no trusted majority, and the term's first entry is uncommitted. */
+  /** Whether the election needed all voters, and the term's first entry is uncommitted. */
   private boolean isUnanimityRequired;
 
   /** The no-op that must be applied before the host is told that the leader is ready. */
@@ -44,7 +45,7 @@ final class Leader {
     this.log = context.log;
     inheritedPosition = log.getLastPosition();
     updateFollowers();
-    isUnanimityRequired = !election.hasTrustedMajority();
+    isUnanimityRequired = !election.isWonByMajority();
     Membership membership = log.getMembership();
     for (Map.Entry<Integer, Credential> supporter : election.getSupporters().entrySet()) {
       membership = membership.admitProcess(supporter.getKey(), supporter.getValue());
@@ -157,6 +158,45 @@ final class Leader {
     return !hasQuorum || (isLogCommitted && !(isVoter && context.isStateMachineUsable()));
   }
 
+  /**
+   * Returns whether only a unanimous quorum can commit an admission before a snapshot ends: each
+   * trusted majority includes a receiver, all voters answer, and a majority stores entries.
+   */
+  boolean isAdmissionBlockedBySnapshot() {
+    if (isUnanimityRequired
+        || log.isMembershipCommitted()
+        || !isVoter
+        || !context.isStateMachineUsable()) {
+      return false;
+    }
+    Map<Integer, Credential> credentials = new TreeMap<>();
+    credentials.put(context.memberId, context.admission.getCredential());
+    for (FollowerProgress follower : followers) {
+      Credential credential = follower.getCredential();
+      if (credential != null && follower.isResponsive()) {
+        credentials.put(follower.memberId, credential);
+      }
+    }
+    if (!context.quorumRules.isUnanimous(credentials)
+        || followers.stream()
+            .noneMatch(follower -> follower.isVoter && follower.isBlockedBySnapshot())) {
+      return false;
+    }
+    followers.stream()
+        .filter(FollowerProgress::isBlockedBySnapshot)
+        .forEach(follower -> credentials.remove(follower.memberId));
+    if (context.quorumRules.hasMajority(credentials, context.quorumRules::isTrusted)) {
+      return false;
+    }
+    followers.stream()
+        .filter(
+            follower ->
+                follower.getReportedIndex()
+                    < Math.max(termStartIndex, follower.getAdmissionIndex()))
+        .forEach(follower -> credentials.remove(follower.memberId));
+    return context.quorumRules.hasMajority(credentials, context.quorumRules::mayBeCurrent);
+  }
+
   private boolean isActive(int voterId) {
     FollowerProgress follower = findFollower(voterId);
     return follower == null
@@ -214,6 +254,7 @@ final class Leader {
     if (follower != null) {
       follower.stream.detectLostAppends(response.matchIndex());
       follower.isSnapshotRequired = response.isSnapshotRequired();
+      follower.isInstallingSnapshot = response.isInstallingSnapshot();
       follower.isVoteFloorRaised = response.isVoteFloorRaised();
       if (response.isSnapshotRequired()) {
         follower.stream.requestSnapshot();

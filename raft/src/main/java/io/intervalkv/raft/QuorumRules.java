@@ -3,6 +3,7 @@ package io.intervalkv.raft;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * Decides, from one replica's log, how a process counts in an election or a commit. A member is
@@ -67,6 +68,17 @@ final class QuorumRules {
                   .anyMatch(
                       admission -> admission == null || admission.diskId() == recovering.diskId());
     };
+  }
+
+  /** Returns whether the processes that match {@code isCounted} form a majority of the voters. */
+  boolean hasMajority(
+      Map<Integer, Credential> credentials, BiPredicate<Integer, Credential> isCounted) {
+    return log.getMembership()
+        .isQuorum(
+            voterId -> {
+              Credential credential = credentials.get(voterId);
+              return credential != null && isCounted.test(voterId, credential);
+            });
   }
 
   /**

@@ -68,6 +68,7 @@ public sealed interface RaftMessage {
    *
    * @param matchIndex as in {@link AppendResponse}
    * @param isSnapshotRequired whether the sender's state machine is unusable
+   * @param isInstallingSnapshot whether the sender receives a snapshot, possibly of an earlier term
    * @param isVoteFloorRaised whether the sender's durable vote floor is {@code term}
    */
   record HeartbeatResponse(
@@ -75,6 +76,7 @@ public sealed interface RaftMessage {
       Credential credential,
       long matchIndex,
       boolean isSnapshotRequired,
+      boolean isInstallingSnapshot,
       boolean isVoteFloorRaised)
       implements RaftMessage {}
 

@@ -8,6 +8,7 @@ import io.intervalkv.raft.RaftMessage.HeartbeatResponse;
 import io.intervalkv.raft.RaftMessage.TimeoutNow;
 import io.intervalkv.raft.RaftMessage.VoteRequest;
 import io.intervalkv.raft.RaftMessage.VoteResponse;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -18,17 +19,22 @@ import org.jspecify.annotations.Nullable;
  *   <li>follower or candidate to pre-candidate, when the election timer expires;
  *   <li>pre-candidate to candidate to leader, each with a quorum;
  *   <li>follower to candidate, on {@link TimeoutNow};
+ *   <li>leader to candidate, if only a unanimous quorum can commit an admission;
  *   <li>any role to follower, on a higher term or on contact with the leader;
  *   <li>leader to follower, without a quorum, after its own removal or in a transfer.
  * </ul>
  */
 final class RoleMachine {
+  /** Each election cancels the snapshots that have not started, which must not starve. */
+  private static final long UNANIMOUS_ELECTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final ReplicaContext context;
   private final ElectionTimer electionTimer;
   private @Nullable Leader leader;
   private @Nullable Election election;
   private boolean hasRefusedCandidate;
   private boolean isLastKnownLeader;
+  private long nextUnanimousElectionNanos;
 
   /** Whether the latest pre-vote started while this member followed a leader. */
   private boolean isFirstPreVote;
@@ -76,6 +82,10 @@ final class RoleMachine {
       }
     } else if (leader.isStepDownRequired()) {
       abandonRole();
+    } else if (context.clockNanos >= nextUnanimousElectionNanos
+        && leader.isAdmissionBlockedBySnapshot()) {
+      nextUnanimousElectionNanos = context.clockNanos + UNANIMOUS_ELECTION_INTERVAL_NANOS;
+      startElection(/* isUnanimityRequired= */ true);
     } else {
       leader.expireTransfer();
       if (isHeartbeatDue) {
@@ -122,7 +132,7 @@ final class RoleMachine {
       }
       case TimeoutNow _ -> {
         if (leader == null && canCampaign()) {
-          startElection();
+          startElection(/* isUnanimityRequired= */ false);
         }
       }
       case AppendResponse response -> {
@@ -321,15 +331,15 @@ final class RoleMachine {
     hasRefusedCandidate = false;
     isFirstPreVote = getLeaderId() != 0;
     electionTimer.restartTimeout();
-    election = new Election(context, true);
+    election = new Election(context, /* isPreVote= */ true, /* isUnanimityRequired= */ false);
     election.requestVotes();
     concludeElection();
   }
 
-  private void startElection() {
+  private void startElection(boolean isUnanimityRequired) {
     enterTerm(context.getTerm() + 1, context.memberId);
     electionTimer.restartTimeout();
-    Election startedElection = new Election(context, false);
+    Election startedElection = new Election(context, /* isPreVote= */ false, isUnanimityRequired);
     election = startedElection;
     long term = context.getTerm();
     // The vote must be durable first, or a restart could let this replica lead the term twice.
@@ -348,7 +358,7 @@ final class RoleMachine {
       return;
     }
     if (election.isPreVote()) {
-      startElection();
+      startElection(/* isUnanimityRequired= */ false);
     } else if (context.termState.isDurable()) {
       electionTimer.recordLeaderContact(0);
       isLastKnownLeader = true;

@@ -50,6 +50,7 @@ final class SimulatedCluster {
   int maxDiskDelayMillis = 1;
   int minDiskDelayMillis = 1;
   int extraDataDelayMillis;
+  int installDurationMillis = INSTALL_DURATION_MILLIS;
   int installCount;
   int recoveryCount;
   long nowMillis;

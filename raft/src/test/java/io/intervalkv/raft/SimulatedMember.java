@@ -223,7 +223,7 @@ final class SimulatedMember implements RaftHost {
     disk.isInstalling = true;
     disk.isStateDiscarded = true;
     cluster.scheduleTask(
-        SimulatedCluster.INSTALL_DURATION_MILLIS,
+        cluster.installDurationMillis,
         () -> {
           boolean isInstalled = isAlive && cluster.random.nextDouble() >= cluster.installAbortRate;
           if (isInstalled) {

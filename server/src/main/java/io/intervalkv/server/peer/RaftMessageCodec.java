@@ -64,6 +64,7 @@ final class RaftMessageCodec {
         encodeCredential(response.credential(), writer);
         writer.writeVarLong(response.matchIndex());
         writer.writeBoolean(response.isSnapshotRequired());
+        writer.writeBoolean(response.isInstallingSnapshot());
         writer.writeBoolean(response.isVoteFloorRaised());
       }
       case VoteRequest request -> {
@@ -119,6 +120,7 @@ final class RaftMessageCodec {
               term,
               decodeCredential(reader),
               reader.readVarLong(),
+              reader.readBoolean(),
               reader.readBoolean(),
               reader.readBoolean());
       case 5 ->
