@@ -36,6 +36,8 @@ final class NodeChange {
   @Option(names = "--no-wait", description = "Return once the cluster has accepted the change.")
   boolean isWaitSkipped;
 
+  private boolean wasLastSampleBlocked;
+
   int changeState(NodeState state) throws InterruptedException {
     waitOptions.checkFlags();
     try (Database database = clientOptions.connect()) {
@@ -159,8 +161,7 @@ final class NodeChange {
         .orElse("");
   }
 
-  private static Optional<String> findPendingWork(
-      ClusterStatus status, int nodeId, NodeState state) {
+  private Optional<String> findPendingWork(ClusterStatus status, int nodeId, NodeState state) {
     ClusterMap map = status.map();
     if (!map.hasNode(nodeId)) {
       return Optional.empty();
@@ -182,9 +183,15 @@ final class NodeChange {
             nodeId,
             shards.size(),
             shards.stream().filter(shard -> shard.move() != null).count(),
-            findBlockingCause(status, nodeId, state)
-                .map(cause -> "; blocked: " + cause)
-                .orElse("")));
+            describeRepeatedCause(status, nodeId, state)));
+  }
+
+  /** Returns a suffix for the progress, or "" unless this sample and the last one are blocked. */
+  String describeRepeatedCause(ClusterStatus status, int nodeId, NodeState state) {
+    Optional<String> cause = findBlockingCause(status, nodeId, state);
+    String suffix = wasLastSampleBlocked && cause.isPresent() ? "; blocked: " + cause.get() : "";
+    wasLastSampleBlocked = cause.isPresent();
+    return suffix;
   }
 
   private void printResult(NodeInfo node, ClusterMap map) {

@@ -33,7 +33,25 @@ class NodeChangeTest {
     assertThat(NodeChange.findBlockingCause(status, 3, NodeState.DRAINING)).isEmpty();
   }
 
+  @Test
+  void reportsAMissingLeaderOnlyInConsecutiveSamples() {
+    NodeChange change = new NodeChange();
+
+    List<String> suffixes =
+        Stream.of(0, 1, 0, 0)
+            .map(leaderId -> createStatus(/* isTargetDown= */ false, leaderId))
+            .map(status -> change.describeRepeatedCause(status, 3, NodeState.DRAINING))
+            .toList();
+
+    assertThat(suffixes.subList(0, 3)).containsOnly("");
+    assertThat(suffixes.getLast()).contains("blocked", "no leader");
+  }
+
   private static ClusterStatus createStatus(boolean isTargetDown) {
+    return createStatus(isTargetDown, /* leaderId= */ 1);
+  }
+
+  private static ClusterStatus createStatus(boolean isTargetDown, int leaderId) {
     List<NodeInfo> nodes =
         Stream.of(1, 2, 3, 4)
             .map(
@@ -44,12 +62,14 @@ class NodeChangeTest {
     ClusterMap foundingMap = Placement.createMap(1, nodes.subList(0, 3), 1, 3);
     ClusterMap map =
         new ClusterMap(1, 1, nodes, foundingMap.getMetadataShard(), foundingMap.getDataShards());
-    return new ClusterStatus(map, nodes.stream().map(node -> createReport(map, node)).toList());
+    return new ClusterStatus(
+        map, nodes.stream().map(node -> createReport(map, node, leaderId)).toList());
   }
 
-  private static ClusterStatus.NodeReport createReport(ClusterMap map, NodeInfo node) {
+  private static ClusterStatus.NodeReport createReport(
+      ClusterMap map, NodeInfo node, int leaderId) {
     ReplicaDetails.Role role =
-        node.nodeId() == 1 ? ReplicaDetails.Role.LEADER : ReplicaDetails.Role.FOLLOWER;
+        node.nodeId() == leaderId ? ReplicaDetails.Role.LEADER : ReplicaDetails.Role.FOLLOWER;
     List<ReplicaDetails> replicas =
         map.listHostedShards(node.nodeId()).stream()
             .map(shard -> new ReplicaDetails(shard.shardId(), role, 1, 1, 1, 0, 0, List.of(), null))
