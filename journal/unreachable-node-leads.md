@@ -20,5 +20,3 @@ Periodic probes were rejected for their idle traffic, and relays on the replicat
 
 **Test.** 11 of the 14 cases of `UnreachableLeaderTest` fail without the fix. On real processes, the tester's case passes, and so do a cold start,
 `SIGSTOP`, `SIGKILL` and `SIGTERM` of another node while the port of node 1 is blocked. Seeds 1 to 1,500 pass.
-
-The probes change the timing of every seed. The search of `LargeValueFloodTest.keepsSmallTransactionsFastOnEverySeed` now starts at seed 4012, the one of 363 that showed its open bug.

@@ -23,6 +23,8 @@ class LargeValueFloodTest {
   private static final int VALUE_BYTES = 2 << 20;
   private static final int FLOOD_RATE = 100;
   private static final int FLOOD_SECONDS = 1;
+  private static final int CONTENDED_KEY_COUNT = 8;
+  private static final int CONTENDED_RATE = 80;
 
   /** One value takes 84 ms, and one fragment 10 ms. */
   private static final int LINK_NANOS_PER_BYTE = 40;
@@ -49,16 +51,19 @@ class LargeValueFloodTest {
         .isGreaterThan(large.startedCount * 9 / 10);
   }
 
-  /** About one seed in 256 fails, so the search starts at such a seed. */
   @Test
   @ExpectedToFail(
-      value = "A flood of large values can delay a small transaction by over 80 ms",
+      value = "Conflicting small transactions commit in turn, and each waits behind fragments",
       withExceptions = AssertionError.class)
-  void keepsSmallTransactionsFastOnEverySeed() {
-    for (int seed = 4012; seed < 4012 + 512; seed++) {
-      assertThat(runFlood(seed, /* idleSeconds= */ 25).small().maxLatencyMillis)
-          .as("seed %d", seed)
-          .isLessThan(80);
+  void keepsConflictingSmallTransactionsFast() {
+    for (int seed = 1; seed <= 3; seed++) {
+      OpenLoad load = startSmallLoad(seed, /* idleSeconds= */ 25);
+      startFlood();
+
+      Phase small = load.startContendedPhase(CONTENDED_RATE, FLOOD_SECONDS, CONTENDED_KEY_COUNT);
+      cluster.getScheduler().advanceTime(TIMEOUT.plusSeconds(FLOOD_SECONDS));
+
+      assertThat(small.maxLatencyMillis).as("seed %d", seed).isLessThan(80);
     }
   }
 
@@ -76,14 +81,18 @@ class LargeValueFloodTest {
     assertThat(commitCounts).doesNotContain(0, 1);
   }
 
-  private FloodResult runFlood(int seed, int idleSeconds) {
+  private OpenLoad startSmallLoad(int seed, int idleSeconds) {
     startCluster(seed, idleSeconds);
     cluster
         .getNodes()
         .forEach(node -> node.getMachine().setReplicationNanosPerByte(LINK_NANOS_PER_BYTE));
     OpenLoad load = new OpenLoad(cluster, DatabaseOptions.DEFAULT.timeout());
     load.runPhase(200, 1);
+    return load;
+  }
 
+  private FloodResult runFlood(int seed, int idleSeconds) {
+    OpenLoad load = startSmallLoad(seed, idleSeconds);
     Phase large = startFlood();
     Phase small = load.runPhase(200, FLOOD_SECONDS);
     cluster.getScheduler().advanceTime(TIMEOUT.plusMillis(200));

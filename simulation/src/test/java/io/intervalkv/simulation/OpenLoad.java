@@ -117,6 +117,15 @@ final class OpenLoad {
                             .findShard(key.getHashPosition())
                             .shardId()))
             .toList();
+    return scheduleArrivals(rate, seconds, eligibleKeys);
+  }
+
+  /** Like {@link #startPhase}, but on the first {@code keyCount} keys. */
+  Phase startContendedPhase(int rate, int seconds, int keyCount) {
+    return scheduleArrivals(rate, seconds, keys.subList(0, keyCount));
+  }
+
+  private Phase scheduleArrivals(int rate, int seconds, List<Key> eligibleKeys) {
     Phase phase = new Phase();
     long durationNanos = TimeUnit.SECONDS.toNanos(seconds);
     for (int index = 0; index < rate * seconds; index++) {
