@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status of 90 nodes in 3 zones, with 300 shards. */
 class StatusTextTest {
@@ -143,6 +144,18 @@ class StatusTextTest {
             line ->
                 line.startsWith(
                     "warning: node 200 (new:7400, zone zone1) is running, but is marked as down"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a shard counts as serving if it has a leader",
+      withExceptions = AssertionError.class)
+  void isNotServingBesideADeadReplicaAndASnapshotInstall() {
+    stoppedNodeIds.add(2);
+    rolesByNodeId.put(3, ReplicaDetails.Role.RECOVERING);
+
+    assertThat(StatusJson.createJson(createStatus(), List.of()).get("serving").getAsBoolean())
+        .isFalse();
   }
 
   @Test
