@@ -35,7 +35,9 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   final long requestId;
   final ShardRoute route;
   final Request request;
-  final int priority;
+  final int initialPriority;
+  final long startNanos;
+  int priority;
   final long restoreRunId;
   final @Nullable RequestOrigin assertedOrigin;
   long deadlineNanos;
@@ -47,8 +49,8 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
 
   long overloadBackoffNanos;
 
-  /** The last {@code WAIT_EXPIRED}, which the replies to other requests do not outdate. */
-  Reply.@Nullable Failure expiredWait;
+  /** A leader's last refusal, which the replies to other requests do not outdate. */
+  Reply.@Nullable Failure lastRefusal;
 
   private @Nullable Copy firstCopy;
 
@@ -59,11 +61,14 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
       int priority,
       long restoreRunId,
       @Nullable RequestOrigin assertedOrigin,
+      long startNanos,
       long deadlineNanos,
       ShardRequester.ReplyHandler handler) {
     this.requestId = requestId;
     this.route = route;
     this.request = request;
+    this.initialPriority = priority;
+    this.startNanos = startNanos;
     this.priority = priority;
     this.restoreRunId = restoreRunId;
     this.assertedOrigin = assertedOrigin;

@@ -302,9 +302,10 @@ final class ShardRoute {
     }
     request.removeCopy(source);
     if (source == leader && failure.code() == ErrorCode.WAIT_EXPIRED) {
-      request.expiredWait = failure;
+      request.lastRefusal = failure;
       nextScanNanos = nowNanos;
     } else if (source == leader) {
+      request.lastRefusal = failure;
       // The silence continues: a former leader that stays overloaded must not end the search.
       long backoffNanos = Math.max(request.overloadBackoffNanos, MIN_OVERLOAD_BACKOFF_NANOS);
       request.earliestSendNanos = nowNanos + random.nextLong(backoffNanos / 2, backoffNanos);
@@ -387,7 +388,7 @@ final class ShardRoute {
   /** Describes why {@code request} is not being answered. */
   String describeErrors(PendingRequest request) {
     List<String> errors = new ArrayList<>();
-    Reply.Failure failure = lastFailure == null ? request.expiredWait : lastFailure;
+    Reply.Failure failure = lastFailure == null ? request.lastRefusal : lastFailure;
     if (failure != null) {
       errors.add("the last reply was " + failure.code() + " (" + failure.message() + ")");
     }

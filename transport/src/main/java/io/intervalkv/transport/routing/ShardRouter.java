@@ -41,6 +41,7 @@ public final class ShardRouter implements ShardRequester {
   private final ServerClock clock;
   private final PastVersionBound pastVersionBound;
   private final LatencyEstimator latency = new LatencyEstimator();
+  private final PriorityAging priorityAging = new PriorityAging();
   private final RequestTable requests = new RequestTable();
   private final SweepTimer sweepTimer;
   private final ChannelPool channels;
@@ -365,6 +366,7 @@ public final class ShardRouter implements ShardRequester {
       failRequest(handler, "the shard is unavailable, and too many requests are pending");
       return 0;
     }
+    long nowNanos = loop.getMonotonicNanos();
     PendingRequest pending =
         new PendingRequest(
             requests.allocateRequestId(),
@@ -373,10 +375,11 @@ public final class ShardRouter implements ShardRequester {
             priority,
             relayed == null ? restoreRunId : relayed.restoreRunId(),
             relayed == null ? null : relayed.assertedOrigin(),
+            nowNanos,
             deadlineNanos,
             handler);
     requests.addRequest(pending);
-    long nowNanos = loop.getMonotonicNanos();
+    priorityAging.addSample(priority);
     route.addRequest(pending, nowNanos);
     sweepTimer.scheduleSweep(route, nowNanos);
     return pending.requestId;
@@ -528,6 +531,9 @@ public final class ShardRouter implements ShardRequester {
           yield true;
         }
         case QUEUE_FULL, LOG_BACKLOG, WAIT_EXPIRED -> {
+          if (failure.code() == ErrorCode.QUEUE_FULL) {
+            priorityAging.raisePriority(request, nowNanos);
+          }
           route.scheduleRepetition(request, channel, failure, loop.getRandom(), nowNanos);
           yield true;
         }

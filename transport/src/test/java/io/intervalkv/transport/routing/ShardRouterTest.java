@@ -246,6 +246,26 @@ class ShardRouterTest {
   }
 
   @Test
+  void reportsFullQueueInTimeoutAlthoughOtherRequestsSucceed() {
+    Request refused = new Request.Read(0, Request.Read.LATEST, List.of(Key.of("large")));
+    cluster.script =
+        call -> {
+          if (call.nodeId() == 1 && call.getRequest() instanceof Request.Read) {
+            call.sendReply(new Reply.Failure(ErrorCode.QUEUE_FULL, "queue is full"));
+          } else {
+            answerWithLeader(call, 1);
+          }
+        };
+    router.sendRequest(1, refused, loop.getNanosAfterMillis(2000), handler);
+    for (int millis = 0; millis < 2100; millis++) {
+      sendRequests(1);
+      loop.advanceMillis(1);
+    }
+
+    assertThat(timeouts).singleElement().asString().contains("QUEUE_FULL");
+  }
+
+  @Test
   void reportsRefusalsAndClearsUnavailabilityWithoutTraffic() {
     List.of(1, 2, 3).forEach(nodeId -> cluster.refusalsByNodeId.put(nodeId, "wrong clusterId"));
     sendRequests(1);

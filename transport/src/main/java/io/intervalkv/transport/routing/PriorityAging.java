@@ -1,0 +1,44 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.flow.Priorities;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Raises the priorities of reads that a full queue has refused. Nodes serve pages and large values
+ * by priority, so newer reads would otherwise starve one with a low draw.
+ */
+final class PriorityAging {
+  /** With more, the backlog of a busy session would outrank the reads of a nearly idle one. */
+  private static final int MAX_INCREASE = 2 * Priorities.SCALE;
+
+  /** Reads with long timeouts age as fast as those with the default one. */
+  private static final long MAX_AGING_NANOS = TimeUnit.MILLISECONDS.toNanos(7500);
+
+  private static final int MAX_SAMPLE_COUNT = 32;
+
+  private int sampleCount;
+  private double meanPriority;
+
+  /** Records the priority of a new request. */
+  void addSample(int priority) {
+    if (priority != RequestFrame.ADMITTED) {
+      sampleCount = Math.min(sampleCount + 1, MAX_SAMPLE_COUNT);
+      meanPriority += (priority - meanPriority) / sampleCount;
+    }
+  }
+
+  /** The increase is proportional to the age of {@code request}, for 3/4 of its timeout. */
+  void raisePriority(PendingRequest request, long nowNanos) {
+    if (request.priority == RequestFrame.ADMITTED || request.request instanceof Request.Prepare) {
+      return;
+    }
+    // The draws of a burst are far below later ones, whose minimum is SCALE below their mean.
+    double basePriority = Math.max(request.initialPriority, meanPriority - Priorities.SCALE);
+    long timeoutNanos = request.deadlineNanos - request.startNanos;
+    long agingNanos = Math.max(1, Math.min(timeoutNanos / 4 * 3, MAX_AGING_NANOS));
+    double ageFraction = Math.min(1, (double) (nowNanos - request.startNanos) / agingNanos);
+    request.priority = (int) (basePriority + MAX_INCREASE * ageFraction);
+  }
+}
