@@ -16,7 +16,7 @@ Periodic probes were rejected for their idle traffic, and relays on the replicat
 - One short connection and one cluster map for each new pair of loops, and at most one per second during relays. Throughput was not measured.
 - A new peer frame, which is sent only during the fault.
 - The shards of a leader in office are unavailable for 3.2 s after the first relay (simulator).
-- A node that cannot connect to any peer keeps the leaderships that it wins, even if it is slow or avoids leadership, and clients reach the peers.
+- It caused [a regression](outbound-block-collects-leaderships.md), which is fixed.
 
 **Test.** 11 of the 14 cases of `UnreachableLeaderTest` fail without the fix. On real processes, the tester's case passes, and so do a cold start,
 `SIGSTOP`, `SIGKILL` and `SIGTERM` of another node while the port of node 1 is blocked. Seeds 1 to 1,500 pass.

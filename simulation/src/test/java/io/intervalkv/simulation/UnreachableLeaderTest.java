@@ -150,6 +150,23 @@ class UnreachableLeaderTest {
     assertThat(countElections()).isEqualTo(electionCount);
   }
 
+  @Test
+  void returnsTheLeadershipsOfANodeWithoutOutboundConnections() {
+    blockPort(1, getNode(1).getMachine(), getNode(2).getMachine());
+    blockPort(2, getNode(1).getMachine(), getNode(2).getMachine());
+    restartNode(3);
+    advanceSeconds(20);
+    long initialCount = countLeaderships(3);
+
+    getNode(2).kill();
+    advanceSeconds(10);
+    getNode(2).start();
+    advanceSeconds(30);
+
+    assertThat(countLeaderships(3)).isEqualTo(initialCount).isEqualTo(1);
+    assertLeadersAreStable();
+  }
+
   private SimulatedNode getNode(int nodeId) {
     return cluster.getNodes().get(nodeId - 1);
   }

@@ -26,7 +26,7 @@ public final class Peer {
   /** A replication connection is silent while one large frame is in transit. */
   private static final int REPLICATION_TIMEOUT_MULTIPLIER = 4;
 
-  /** For how many idle ticks a {@link PeerFrame.PortProbeFailure} is valid. */
+  /** For how many idle ticks a {@link PeerFrame.PortProbeFailure} or its confirmation is valid. */
   private static final int PROBE_FAILURE_TICK_COUNT = 3;
 
   private final PeerMonitor monitor;
@@ -53,6 +53,7 @@ public final class Peer {
   private long nextKeepaliveNanos;
   private long peakDelayNanos;
   private long probeFailureExpiryNanos = Long.MIN_VALUE;
+  private long confirmationExpiryNanos = Long.MIN_VALUE;
   private long voteBudgetBytes = Long.MAX_VALUE;
   private boolean isReachable;
   private String lastRefusal = "";
@@ -105,8 +106,9 @@ public final class Peer {
             if (frame instanceof PeerFrame.ShardFrame || frame instanceof PeerFrame.DiskFrame) {
               monitor.deliverFrame(Peer.this, frame);
             } else if (frame instanceof PeerFrame.PortProbeFailure) {
-              probeFailureExpiryNanos =
-                  loop.getMonotonicNanos() + PROBE_FAILURE_TICK_COUNT * settings.getIdleTickNanos();
+              probeFailureExpiryNanos = computeExpiryNanos();
+            } else if (frame instanceof PeerFrame.BlockedPortConfirmation) {
+              confirmationExpiryNanos = computeExpiryNanos();
             } else if (frame instanceof PeerFrame.Ping ping) {
               (isControl ? replication : control).retainIncarnation(ping.incarnation());
               if (!isControl) {
@@ -179,14 +181,27 @@ public final class Peer {
     return replication.isEstablished() && isProcessAlive();
   }
 
-  /** Starts to update {@link #isPortBlocked}. */
+  /** Starts to update {@link #hasPortProbeFailed}. */
   public void probePort() {
     portProbe.startProbing();
   }
 
   /** Returns whether this loop is known to be unable to connect to the peer. */
-  public boolean isPortBlocked() {
+  public boolean hasPortProbeFailed() {
     return portProbe.hasFailed();
+  }
+
+  /** Requires the peer's confirmation, because this node's own firewall also fails a probe. */
+  public boolean isPortBlocked() {
+    return hasPortProbeFailed() && loop.getMonotonicNanos() < confirmationExpiryNanos;
+  }
+
+  public void sendBlockedPortConfirmation() {
+    heartbeats.addTickFrame(new PeerFrame.BlockedPortConfirmation());
+  }
+
+  private long computeExpiryNanos() {
+    return loop.getMonotonicNanos() + PROBE_FAILURE_TICK_COUNT * settings.getIdleTickNanos();
   }
 
   /** Returns whether the peer reports that it is unable to connect to this loop. */
@@ -323,7 +338,7 @@ public final class Peer {
       return;
     }
     portProbe.tick(intervalNanos);
-    if (isPortBlocked()) {
+    if (hasPortProbeFailed()) {
       heartbeats.addTickFrame(new PeerFrame.PortProbeFailure());
     }
   }

@@ -94,6 +94,14 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
+  /** Sent in every tick while no responsive replica of a shard can connect to the sender. */
+  record BlockedPortConfirmation() implements PeerFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(20);
+    }
+  }
+
   /**
    * Carries a Raft message.
    *
@@ -321,6 +329,7 @@ public sealed interface PeerFrame extends Encodable {
                   DurablePosition.decode(reader),
                   reader.readList(ReplicaReport::decode));
           case 19 -> new PortProbeFailure();
+          case 20 -> new BlockedPortConfirmation();
           default -> throw new MalformedDataException("unknown peer frame type " + type);
         };
     reader.requireEnd();

@@ -96,12 +96,19 @@ final class LeadershipPolicy {
       moveTargetDeadlineNanos = nowNanos + MOVE_TARGET_TIMEOUT_NANOS;
     }
 
-    if (raft.getRole() == RaftRole.LEADER
-        && urgentRetry.hasEnded(nowNanos)
-        && isLocalPortBlocked(shard, nowNanos)) {
+    boolean isPortBlocked = isLocalPortBlocked(shard, nowNanos);
+    if (isPortBlocked) {
+      shard.replicas().stream()
+          .filter(id -> id != raft.getMemberId())
+          .forEach(id -> peers.getPeer(id).sendBlockedPortConfirmation());
+    }
+    if (isPortBlocked && raft.getRole() == RaftRole.LEADER && urgentRetry.hasEnded(nowNanos)) {
       int successorId =
           findUrgentSuccessor(
-              successionOffset, minMatchIndex, Integer.MAX_VALUE, peer -> !peer.isPortBlocked());
+              successionOffset,
+              minMatchIndex,
+              Integer.MAX_VALUE,
+              peer -> !peer.hasPortProbeFailed());
       if (successorId != Endpoints.NONE && transfers.startImmediateTransfer(successorId)) {
         recordUrgentTransfer(nowNanos);
         environment.countEvent(CounterNames.LEADERSHIP_TRANSFERS);
@@ -254,15 +261,21 @@ final class LeadershipPolicy {
     return peer.isResponsive() && peer.getProbation().hasEnded(nowNanos);
   }
 
-  /** One follower that can connect is sufficient, because it relays the requests of all clients. */
+  /**
+   * One follower that can connect is sufficient, because it relays the requests of all clients. A
+   * single report may be caused by its sender's firewall, and so does not override the leader
+   * ranks.
+   */
   private boolean isLocalPortBlocked(ShardInfo shard, long nowNanos) {
     boolean isBlocked = false;
+    int reportCount = 0;
     for (int memberId : shard.replicas()) {
       if (memberId != raft.getMemberId() && peers.getPeer(memberId).isResponsive()) {
         if (!peers.getPeer(memberId).isLocalPortBlocked(nowNanos)) {
           return false;
         }
-        isBlocked = true;
+        reportCount++;
+        isBlocked = reportCount > 1 || getLeaderRank(memberId) <= getLeaderRank(raft.getMemberId());
       }
     }
     return isBlocked;

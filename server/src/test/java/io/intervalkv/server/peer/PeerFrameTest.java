@@ -91,6 +91,7 @@ class PeerFrameTest {
     frames.add(new PeerFrame.TransferNotice(7, 300, List.of(key)));
     frames.add(new PeerFrame.TransferAck(7, true));
     frames.add(new PeerFrame.PortProbeFailure());
+    frames.add(new PeerFrame.BlockedPortConfirmation());
     frames.add(new PeerFrame.RetentionRequest(7, 1L << 40));
     frames.add(
         new PeerFrame.Handover(
