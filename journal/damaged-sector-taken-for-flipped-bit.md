@@ -12,6 +12,8 @@ A batch of an earlier release has no such record, so a bit in one of its entries
 **Regression.** A second tester showed that one such bit then stopped a single node, whose directory no release could open any more. With fewer than three replicas, the bit is therefore corrected as before,
 unless its entry has a run of zeros. Other damage of an old log can still be taken for a bit there. That cannot be fixed: both produce the same bytes, and no other copy exists.
 `refusesAnyOtherDamageWithoutASecondChecksumIfItCannotBeRebuilt` is its expected failure.
+A third tester showed the reverse: a real flipped bit beside a value's own zeros stops that node. Entries of up to 512 bytes are now corrected. For larger ones the refusal stays,
+because a stopped node is better than a corrupt value, and the upgrade starts with a backup.
 
 **Rejected.** Another polynomial for the entries: `DamagedBatch` needs equal ones to prove that a batch's other records are intact. No correction inside entries:
 one flipped bit would stop a cluster of one node. Only a test for zeroed sectors: a torn write leaves the old content of a recycled segment.

@@ -142,9 +142,8 @@ final class BitCorrection {
             }
             if (offset <= correctedIndex && correctedIndex < offset + recordSize) {
               needsSecondChecksum.set(
-                  canRebuildGroups
-                      ? recordSize > MIN_SECTOR_BYTES
-                      : hasZeroedSector(bytes, (int) offset, recordSize));
+                  recordSize > MIN_SECTOR_BYTES
+                      && (canRebuildGroups || hasZeroedSector(bytes, (int) offset, recordSize)));
             }
             return true;
           });

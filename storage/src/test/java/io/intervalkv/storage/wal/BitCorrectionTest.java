@@ -107,6 +107,28 @@ class BitCorrectionTest {
         .isInstanceOf(CorruptStorageException.class);
   }
 
+  @Test
+  void correctsSmallEntryOfZerosWithoutASecondChecksumIfItCannotBeRebuilt() {
+    assertCorrectedBesideZeros(400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without a second checksum, the zeros of a value look like a damaged sector",
+      withExceptions = CorruptStorageException.class)
+  void correctsLargeEntryOfZerosWithoutASecondChecksumIfItCannotBeRebuilt() {
+    assertCorrectedBesideZeros(LARGE_PAYLOAD_BYTES);
+  }
+
+  private void assertCorrectedBesideZeros(int payloadBytes) {
+    LogEntry entry = createEntry(1, 1, payloadBytes);
+    Arrays.fill(entry.payload(), (byte) 0);
+    writeBatch(entry, /* hasSecondChecksum= */ false);
+    directory.flipBit(getSegmentName(), BATCH_OFFSET + PAYLOAD_OFFSET, 3);
+
+    assertSameEntries(recoverEntriesWithoutReplicas(), List.of(entry));
+  }
+
   private List<LogEntry> recoverEntriesWithoutReplicas() {
     return scheduler
         .openLog(directory, SETTINGS, Map.of(GROUP_ID, LogPosition.START))
