@@ -24,11 +24,6 @@ public interface Connection {
   /** Returns the bytes that were sent but that the socket has not accepted yet. */
   long getQueuedBytes();
 
-  /** Returns the monotonic time of the last received bytes if their frame is incomplete, or 0. */
-  default long getPartialFrameNanos() {
-    return 0;
-  }
-
   /** Returns the other side, or the session on whose behalf a proxy has connected. */
   RequestOrigin getOrigin();
 

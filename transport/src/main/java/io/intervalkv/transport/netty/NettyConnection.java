@@ -51,7 +51,6 @@ final class NettyConnection
 
   private @Nullable ConnectionListener listener;
   private long sendCreditBytes;
-  private long partialFrameNanos;
   private int receiveCreditBytes;
   private boolean isClosed;
   private boolean hasPendingReply;
@@ -116,11 +115,6 @@ final class NettyConnection
   @Override
   public long getQueuedBytes() {
     return isClosed ? 0 : queue.getSizeBytes() + output.getPipelineBytes();
-  }
-
-  @Override
-  public long getPartialFrameNanos() {
-    return partialFrameNanos;
   }
 
   @Override
@@ -209,7 +203,6 @@ final class NettyConnection
         break;
       }
       releaseLargeFrame();
-      partialFrameNanos = 0;
       if (listener != null) {
         listener.handleFrame(frame);
       }
@@ -218,7 +211,6 @@ final class NettyConnection
       return;
     }
     input.discardConsumedBytes();
-    partialFrameNanos = input.isEmpty() ? 0 : loop.getMonotonicNanos();
     if (input.isEmpty()) {
       detachDecoder();
       loop.bufferPool.releaseDecoder(input);

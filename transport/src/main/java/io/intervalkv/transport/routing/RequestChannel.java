@@ -47,14 +47,6 @@ final class RequestChannel {
   /** Like {@link #silenceStartNanos}, but it outlasts connections. */
   private long unansweredSinceNanos;
 
-  private long lastFrameNanos;
-
-  /** The latest deadline of all sent requests. */
-  private long maxDeadlineNanos;
-
-  /** {@link #maxDeadlineNanos} when the incomplete reply began. Later, no request needs it. */
-  private long partialReplyDeadlineNanos;
-
   private @Nullable String lastError;
   private boolean isRecentlyUsed;
   private boolean isDisabled;
@@ -100,30 +92,9 @@ final class RequestChannel {
     return hasFailedAuthentication;
   }
 
-  /** Returns for how long requests have been sent without a frame, or a part of one, in return. */
+  /** Returns for how long requests have been sent without any frame in return. */
   long getUnansweredNanos(long nowNanos) {
-    return unansweredSinceNanos == 0 ? 0 : getSilenceNanos(unansweredSinceNanos, nowNanos);
-  }
-
-  /** Returns whether a reply is arriving, and none has been completed for {@code minNanos}. */
-  boolean isReceivingSlowly(long minNanos, long nowNanos) {
-    long partialReplyNanos = getPartialReplyNanos(nowNanos);
-    return partialReplyNanos != 0
-        && nowNanos - partialReplyNanos <= MAX_SILENCE_NANOS
-        && nowNanos - lastFrameNanos >= minNanos;
-  }
-
-  private long getSilenceNanos(long startNanos, long nowNanos) {
-    long partialReplyNanos = getPartialReplyNanos(nowNanos);
-    return nowNanos
-        - (partialReplyNanos == 0 ? startNanos : Math.max(startNanos, partialReplyNanos));
-  }
-
-  /** Returns when the last part of an incomplete reply arrived, or 0 if no request can need one. */
-  private long getPartialReplyNanos(long nowNanos) {
-    return connection == null || nowNanos >= partialReplyDeadlineNanos
-        ? 0
-        : connection.getPartialFrameNanos();
+    return unansweredSinceNanos == 0 ? 0 : nowNanos - unansweredSinceNanos;
   }
 
   void recordLeaderHint(long nowNanos) {
@@ -136,8 +107,7 @@ final class RequestChannel {
 
   /** Returns false, and sends nothing, during the backoff or if too many bytes are queued. */
   boolean trySend(RequestFrame frame, long nowNanos) {
-    if (silenceStartNanos != 0
-        && getSilenceNanos(silenceStartNanos, nowNanos) > MAX_SILENCE_NANOS) {
+    if (silenceStartNanos != 0 && nowNanos - silenceStartNanos > MAX_SILENCE_NANOS) {
       close();
     }
     if (isBackingOff(nowNanos)) {
@@ -153,11 +123,6 @@ final class RequestChannel {
     }
     connection.send(frame);
     isRecentlyUsed = true;
-    maxDeadlineNanos =
-        Math.max(maxDeadlineNanos, nowNanos + TimeUnit.MICROSECONDS.toNanos(frame.timeoutMicros()));
-    if (connection.getPartialFrameNanos() == 0) {
-      partialReplyDeadlineNanos = maxDeadlineNanos;
-    }
     if (hasReply && silenceStartNanos == 0) {
       silenceStartNanos = nowNanos;
     }
@@ -207,8 +172,6 @@ final class RequestChannel {
       ReplyFrame reply = ReplyFrame.decode(frame);
       silenceStartNanos = 0;
       unansweredSinceNanos = 0;
-      lastFrameNanos = loop.getMonotonicNanos();
-      partialReplyDeadlineNanos = maxDeadlineNanos;
       backoffNanos = MIN_BACKOFF_NANOS;
       lastError = null;
       listener.handleReply(RequestChannel.this, reply);

@@ -509,13 +509,6 @@ final class ShardRoute {
     if (copy != null && isCopyInFlight(copy, nowNanos)) {
       return copy.resendNanos;
     }
-    if (copy != null
-        && !copy.isLost()
-        && target.isReceivingSlowly(MIN_RESEND_DELAY_NANOS / 2, nowNanos)) {
-      // The arriving reply may be that of this request, and a duplicate would occupy the slow link.
-      copy.resendNanos = nowNanos + MIN_RESEND_DELAY_NANOS;
-      return copy.resendNanos;
-    }
     int closeCount = target.getCloseCount();
     // A request is relayed at most once, so relays form no cycle.
     boolean mayRelay = target == leader && request.assertedOrigin == null;

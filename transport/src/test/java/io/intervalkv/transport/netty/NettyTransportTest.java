@@ -92,53 +92,6 @@ class NettyTransportTest {
   }
 
   @Test
-  void reportsTheArrivalTimeOfAFrameOnlyWhileItIsIncomplete() throws Exception {
-    AtomicBoolean isBacklogged = new AtomicBoolean(true);
-    CompletableFuture<Boolean> creditCheck = new CompletableFuture<>();
-    ConnectionListener listener =
-        new ConnectionListener() {
-          @Override
-          public void handleFrame(BinaryReader frame) {
-            clientFrames.add(frame.readRawBytes(frame.getRemainingBytes()));
-          }
-
-          @Override
-          public void handleClose(String reason, boolean isRefused) {}
-
-          @Override
-          public boolean isBacklogged() {
-            creditCheck.complete(true);
-            return isBacklogged.get();
-          }
-        };
-    Handshake handshake =
-        new Handshake(
-            Handshake.Purpose.REQUESTS, CLUSTER_ID, Endpoints.NONE, Endpoints.createEndpoint(1, 0));
-    Connection connection =
-        CompletableFuture.supplyAsync(
-                () ->
-                    clientLoop.connect(
-                        new NodeAddress(HOST, server.getPort()), handshake, listener),
-                clientLoop::execute)
-            .join();
-    byte[] frame = new byte[2 * ChunkFormat.getWindowBytes(handshake.purpose(), false)];
-    clientLoop.execute(
-        () -> connection.send(writer -> writer.writeRawBytes(frame, 0, frame.length)));
-
-    creditCheck.join();
-    assertThat(
-            CompletableFuture.supplyAsync(connection::getPartialFrameNanos, clientLoop::execute)
-                .join())
-        .isNotZero();
-    isBacklogged.set(false);
-    clientFrames.take();
-    assertThat(
-            CompletableFuture.supplyAsync(connection::getPartialFrameNanos, clientLoop::execute)
-                .join())
-        .isZero();
-  }
-
-  @Test
   void reportsExhaustedDirectMemoryAndKeepsTheLoopRunning() throws Exception {
     OutOfMemoryError error = new OutOfMemoryError("cannot reserve direct memory");
     ByteBufAllocator exhaustedAllocator =

@@ -38,57 +38,10 @@ class SlowLinkTest {
   }
 
   @Test
-  void receivesASlowReplyWithoutAResendOrARelay() {
-    Call call = sendRequest(20_000);
-    receivePartialReply(7000);
-    sendRequest(20_000);
-    completeReply(call);
-
-    assertThat(handler.replies).containsExactly(SUCCESS);
-    assertThat(cluster.calls).noneMatch(SlowLinkTest::isRelayed);
-    assertThat(countLeaderCopies(call)).isOne();
-  }
-
-  @Test
-  void relaysAndReconnectsIfAReplyStopsArriving() {
-    Call call = sendRequest(20_000);
-    receivePartialReply(1000);
-    loop.advanceMillis(1000);
-    assertThat(cluster.calls).anyMatch(SlowLinkTest::isRelayed);
-
-    loop.advanceMillis(9000);
-    completeReply(call);
-    assertThat(handler.replies).as("replies of the closed connection").isEmpty();
-  }
-
-  @Test
-  void replacesAConnectionThatTheReplyToAnExpiredRequestOccupies() {
-    sendRequest(6000);
-    receivePartialReply(5500);
-    Call laterCall = sendRequest(20_000);
-    receivePartialReply(1000);
-    completeReply(laterCall);
-
-    assertThat(handler.replies).as("replies of the closed connection").isEmpty();
-    assertThat(countLeaderCopies(laterCall)).isGreaterThan(1);
-  }
-
-  @Test
-  void resendsADroppedRequestWhileOtherRepliesComplete() {
-    Call droppedCall = sendRequest(20_000);
-    for (int index = 0; index < 50; index++) {
-      completeReply(sendRequest(20_000));
-      receivePartialReply(10);
-    }
-
-    assertThat(countLeaderCopies(droppedCall)).isGreaterThan(1);
-  }
-
-  @Test
   @ExpectedToFail(
-      value = "A session sees no progress of its request, or of a reply on its way to a proxy",
+      value = "A session sees no progress of a request or of a reply",
       withExceptions = AssertionError.class)
-  void keepsTheConnectionDuringASlowTransferWithoutReceivedBytes() {
+  void keepsTheConnectionDuringASlowTransfer() {
     Call call = sendRequest(20_000);
     loop.advanceMillis(10_000);
     completeReply(call);
@@ -107,25 +60,11 @@ class SlowLinkTest {
         .orElseThrow();
   }
 
-  private void receivePartialReply(int durationMillis) {
-    for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
-      cluster.partialFrameNanosByNodeId.put(LEADER_NODE_ID, loop.getMonotonicNanos());
-      loop.advanceMillis(10);
-    }
-  }
-
   private void completeReply(Call call) {
     Long delayNanos = cluster.replyDelayNanosByNodeId.remove(LEADER_NODE_ID);
     call.sendReply(SUCCESS);
     cluster.replyDelayNanosByNodeId.put(LEADER_NODE_ID, delayNanos);
     loop.advanceMillis(1);
-  }
-
-  private long countLeaderCopies(Call original) {
-    return cluster.calls.stream()
-        .filter(call -> call.nodeId() == LEADER_NODE_ID)
-        .filter(call -> call.frame().requestId() == original.frame().requestId())
-        .count();
   }
 
   private static boolean isRelayed(Call call) {

@@ -54,7 +54,6 @@ public final class ScriptedCluster implements Connector {
   public final Map<Integer, String> refusalsByNodeId = new HashMap<>();
   public final Map<Integer, Long> clockOffsetMicrosByNodeId = new HashMap<>();
   public final Map<Integer, Long> replyDelayNanosByNodeId = new HashMap<>();
-  public final Map<Integer, Long> partialFrameNanosByNodeId = new HashMap<>();
   public final Map<Integer, ClusterMap> staleMapsByNodeId = new HashMap<>();
   public final Set<Thread> sendingThreads = ConcurrentHashMap.newKeySet();
   public ClusterMap map = createMap(1, List.of(1, 2, 3));
@@ -159,11 +158,6 @@ public final class ScriptedCluster implements Connector {
     @Override
     public long getQueuedBytes() {
       return 0;
-    }
-
-    @Override
-    public long getPartialFrameNanos() {
-      return partialFrameNanosByNodeId.getOrDefault(nodeId, 0L);
     }
 
     @Override
