@@ -5,9 +5,11 @@
 **Cause.** [An earlier fix](scan-waited-beyond-its-page.md) returned a page without waiting for a stalled writer beyond it, also if only its size had ended the page.
 The client read the next page at the same version, and the writer's commit lay above that.
 
-**Fix.** A page that selects the version omits a writer only if it has all rows of the call. A request for 10,000 rows may be a part of a larger call, so it waits too.
+**First attempt** (`3e63d633`). A page omitted a writer only if it had all rows of the call. A second tester read another path from the code, and the simulator confirmed it:
+a concurrent read raises the transaction's view, a row is deleted at that version, and the repeated scan reaches the writer's key.
 
-**Test.** `BlockedReadTest.includesAcknowledgedCommitInAScanOfSeveralRequests`. Both cases miss the row without the fix.
+**Fix.** A page that selects the version omits no writer, as in `54dd0cf3`. Repeating a grown scan at the latest version was rejected: two scans of busy queues could raise each other's version without end.
 
-**Cost.** Such scans wait for a held key beyond their rows, as in `54dd0cf3` (`scansLargePageThatEndsBeforeHeldKey`, an expected failure). Avoiding that needs the end of the fresh
-range in the reply, and a restart of the call beyond it. That was not tried.
+**Tests.** `BlockedReadTest.includesAcknowledgedCommitInAScanOfSeveralRequests` and `includesAcknowledgedCommitInAScanThatGrowsAtAHigherVersion`. Each misses the row without the fix.
+
+**Cost.** The earlier fault is open again, except for snapshots (`scansFreshPageThatEndsBeforeHeldKey`, an expected failure). Its fix needs the end of the fresh range in the reply.

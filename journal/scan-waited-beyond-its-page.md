@@ -12,3 +12,5 @@ Enumerations still wait. They need every shard, including the unavailable one, s
 **Test.** `BlockedReadTest.scansPageThatEndsBeforeHeldKey` was expected to fail. It now also covers reverse scans, and a page that does need the key.
 
 **Cost.** Such a page takes 1 s, and a blocked scan reads the rows before the held key once a second.
+
+**Partly undone.** It made [fresh scans stale](scan-of-several-requests-missed-commit.md), and now applies only to scans at a given version.

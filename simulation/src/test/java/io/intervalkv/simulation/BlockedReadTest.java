@@ -6,8 +6,11 @@ import com.sun.management.ThreadMXBean;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.network.FrameRule;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,7 +102,29 @@ class BlockedReadTest extends ScriptedClusterFixture {
 
   @ParameterizedTest
   @CsvSource({"false,1", "false,2", "true,1", "true,2"})
-  void scansPageThatEndsBeforeHeldKey(boolean isReverse, int limit) {
+  void scansSnapshotPageThatEndsBeforeHeldKey(boolean isReverse, int limit) {
+    checkPageBeforeHeldKey(isReverse, limit, this::beginSnapshot);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A fresh scan waits for the undecided writers of its whole range, not of its page",
+      withExceptions = AssertionError.class)
+  void scansFreshPageThatEndsBeforeHeldKey() {
+    checkPageBeforeHeldKey(/* isReverse= */ false, 1, () -> connect().beginTransaction());
+  }
+
+  /** Returns a snapshot that has selected its version. */
+  private ReadView beginSnapshot() {
+    ReadView snapshot =
+        connect()
+            .beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ);
+    cluster.waitForResult(snapshot.getAsync(freeKeys.getFirst()));
+    return snapshot;
+  }
+
+  private void checkPageBeforeHeldKey(
+      boolean isReverse, int limit, Supplier<ReadView> viewFactory) {
     Key partition = keys.getFirst();
     Transaction writer = database.beginTransaction();
     for (byte sort : new byte[] {1, 2, 8, 9}) {
@@ -108,8 +134,8 @@ class BlockedReadTest extends ScriptedClusterFixture {
     holdKey(partition.withSort(new byte[] {5}));
     ScanQuery query = ScanQuery.of(partition).withReverse(isReverse);
 
-    var page = connect().beginTransaction().scanAsync(query.withLimit(limit));
-    var blockedPage = connect().beginTransaction().scanAsync(query.withLimit(3));
+    var page = viewFactory.get().scanAsync(query.withLimit(limit));
+    var blockedPage = viewFactory.get().scanAsync(query.withLimit(3));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
 
     assertThat(page).isCompleted();
@@ -127,17 +153,8 @@ class BlockedReadTest extends ScriptedClusterFixture {
       int rowCount, int valueBytes, int deleteCount) {
     Key lastKey = getRowKey(rowCount);
     writeRows(rowCount, valueBytes);
-    long futureVersion = database.getSessionToken().version() + 8_000_000;
-    Request read = new Request.Read(futureVersion, Request.Read.LATEST, List.of(keys.getLast()));
-    cluster.waitForResult(client.sendRequest(database.getClusterMap(), 2, read));
     Transaction reader = connect().beginTransaction();
-    FrameRule decisionRule =
-        cluster.getNetwork().holdFrames(frame -> frame.isRequest(Request.Decide.class));
-    Transaction writer = database.beginTransaction();
-    List.of(lastKey, keys.getLast()).forEach(key -> writer.put(key, VALUE));
-    assertThat(cluster.waitForResult(writer.commitAsync()))
-        .isInstanceOf(CommitResult.Committed.class);
-    cluster.getNetwork().holdFrames(frame -> frame.request() != null && frame.hasShard(2));
+    FrameRule decisionRule = commitWithHeldDecision(lastKey);
 
     IntStream.range(0, deleteCount).forEach(index -> reader.delete(getRowKey(index)));
     var page = reader.scanAsync(ScanQuery.of(keys.getFirst()).withLimit(10_000));
@@ -148,18 +165,44 @@ class BlockedReadTest extends ScriptedClusterFixture {
     assertThat(cluster.waitForResult(page).rows().getLast().key()).isEqualTo(lastKey);
   }
 
+  /** The read of a later deletion raises the view, at which the scan reaches the held key. */
   @Test
-  @ExpectedToFail(
-      value = "A scan of several requests waits for the undecided writers of its whole range",
-      withExceptions = AssertionError.class)
-  void scansLargePageThatEndsBeforeHeldKey() {
-    writeRows(300, 3000);
-    holdKey(getRowKey(400));
+  void includesAcknowledgedCommitInAScanThatGrowsAtAHigherVersion() {
+    writeRows(2, 1);
+    Transaction reader = connect().beginTransaction();
+    Transaction deleter = connect().beginTransaction();
+    FrameRule decisionRule = commitWithHeldDecision(getRowKey(2));
 
-    var page = connect().beginTransaction().scanAsync(ScanQuery.of(keys.getFirst()).withLimit(250));
-    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+    var page = reader.scanAsync(ScanQuery.of(keys.getFirst()).withLimit(2));
+    cluster.getScheduler().advanceTime(Duration.ofMillis(300));
+    deleter.delete(getRowKey(0));
+    deleter.put(findKey(3), VALUE);
+    assertThat(cluster.waitForResult(deleter.commitAsync()))
+        .isInstanceOf(CommitResult.Committed.class);
+    var _ = reader.getAsync(findKey(3));
+    cluster.getScheduler().advanceTime(Duration.ofMillis(1200));
+    decisionRule.releaseFrames();
 
-    assertThat(page).isCompleted();
+    assertThat(cluster.waitForResult(page).rows())
+        .map(row -> row.key())
+        .containsExactly(getRowKey(1), getRowKey(2));
+  }
+
+  /**
+   * Returns the rule that keeps an acknowledged write of {@code lastKey} undecided on its shard.
+   */
+  private FrameRule commitWithHeldDecision(Key lastKey) {
+    long futureVersion = database.getSessionToken().version() + 8_000_000;
+    Request read = new Request.Read(futureVersion, Request.Read.LATEST, List.of(keys.getLast()));
+    cluster.waitForResult(client.sendRequest(database.getClusterMap(), 2, read));
+    FrameRule decisionRule =
+        cluster.getNetwork().holdFrames(frame -> frame.isRequest(Request.Decide.class));
+    Transaction writer = database.beginTransaction();
+    List.of(lastKey, keys.getLast()).forEach(key -> writer.put(key, VALUE));
+    assertThat(cluster.waitForResult(writer.commitAsync()))
+        .isInstanceOf(CommitResult.Committed.class);
+    cluster.getNetwork().holdFrames(frame -> frame.request() != null && frame.hasShard(2));
+    return decisionRule;
   }
 
   private Key getRowKey(int index) {
@@ -185,13 +228,12 @@ class BlockedReadTest extends ScriptedClusterFixture {
         IntStream.range(0, heldKeyCount)
             .mapToObj(index -> partition.withSort(new byte[] {(byte) (index >> 8), (byte) index}))
             .toList());
-    Database session = connect();
+    ReadView snapshot = beginSnapshot();
     ScanQuery query = ScanQuery.of(partition).withReverse(true).withLimit(1);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-    var pages =
-        IntStream.range(0, 500).mapToObj(_ -> session.beginTransaction().scanAsync(query)).toList();
+    var pages = IntStream.range(0, 500).mapToObj(_ -> snapshot.scanAsync(query)).toList();
     pages.forEach(page -> assertThat(cluster.waitForResult(page).rows()).hasSize(1));
 
     // A visit of a key allocated the range beyond it, of at least 16 bytes.
