@@ -163,8 +163,7 @@ class UnavailableParticipantTest {
     shard.advanceMillis(1000);
 
     ScanRange range = new ScanRange(partition, new byte[0], null);
-    Call shortScan =
-        shard.sendRequest(new Request.Scan(0, Request.Read.LATEST, range, 1, false, null));
+    Call shortScan = shard.sendRequest(new Request.Scan(0, version, range, 1, false, null));
     List<Call> reads =
         List.of(
             shard.readLatest(counter),
