@@ -8,7 +8,7 @@ started empty while its contacts were down, and joined the former cluster. With 
 **Fixed: with its contacts up.** The node ignores a sender whose map lists a contact that now belongs to another cluster with the node's address.
 `FormationTest.ignoresMemberOfFormerCluster` shows it. No cost was measured.
 
-**Open: with its contacts down** (`ignoresFormerClusterWhileItsContactsAreDown`).
+**Open: with its contacts down** (`ignoresFormerClusterWhileItsContactsAreDown`), **or unknown to the former cluster** (`ignoresFormerClusterThatListsNoContact`).
 
 | Attempt | Result |
 |---|---|

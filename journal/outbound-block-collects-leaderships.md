@@ -9,7 +9,8 @@ A single report does not count if its sender has a worse leader rank.
 
 **Cost.** One more peer frame, sent only during the fault. Two cases with two faults remain:
 
-- While a third replica is down, a node without outbound connections and of equal rank leads all shards. It returns them afterwards.
+- While a third replica is down, a node without outbound connections and of equal rank leads all shards. They serve, and it returns them afterwards.
 - A node with a blocked port keeps its leaderships if the only other running replica drains or avoids leadership, as it did before the probe.
+  Clients cannot reach those shards (the expected failure `replacesABlockedLeaderWithAPeerThatAvoidsLeadership`).
 
 **Test.** `UnreachableLeaderTest.returnsTheLeadershipsOfANodeWithoutOutboundConnections`.

@@ -15,3 +15,10 @@ If that election fails, ordinary ones follow. A timeout on the uncommitted admis
 and 200 ms between such elections, started 10,543 of them in 30,000 seeds, and passed.
 
 **Cost.** One election per such restart, at most one per replica in 2 s. It requeues the shard's snapshots that have not started. A heartbeat response has one more byte.
+
+**Open.** An independent tester found two remaining cases. Each is an expected failure in `RestartDuringInstallTest`.
+
+- **The receiver's syncs are slow** (`commitsSoonAfterARestartBesideASlowReceiver`). The election of all voters has one attempt, which times out before the receiver's vote is durable. An ordinary election follows,
+  whose leader cannot commit, and this repeats every 2 s. On real processes with 300 ms per sync, no `put` succeeded for 45 s, and the term rose from 2 to 83. With 150 ms the outage lasted 28 s,
+  and with 1 ms it lasted 6 s, including the node's start. No loss was seen. Before the fix, the outage occurred too, without the elections.
+- **Of five replicas, one is dead, one installs and one restarts** (`commitsAfterARestartOfOneOfFiveVotersBesideADeadOne`). The only admitted majority includes the receiver, and the dead voter prevents an election of all voters.

@@ -10,4 +10,5 @@ A rebuild still cancels them on each retry, because a missing replica is worse t
 **Test.** `StalledMoveTest.keepsBalancingMovesBesideADrainWhoseTargetLacksSpace` fails without the fix. It sent one refusal, to a metadata leader that then handed over its leadership; it now repeats the refusal every 2 s, as a node does.
 Two more cases show that a repeated drain request and a rebuild still cancel balancing moves.
 
-**Cost.** After its target has gained space, a drain can wait for running balancing copies, unless the command is repeated. A change of the metadata leader between the last refusal and the retry allows one more cancellation.
+**Cost.** After its target has gained space, a drain can wait for running balancing copies, unless the command is repeated. A change of the metadata leader between the last refusal and the retry allows one more cancellation
+(the expected failure `keepsBalancingMovesIfTheMetadataLeaderChangesAfterARefusal`).

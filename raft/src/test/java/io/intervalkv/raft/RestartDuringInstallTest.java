@@ -7,8 +7,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One of three voters is admitted, and installs a snapshot throughout each test. */
+/** One voter is admitted, and installs a snapshot throughout each test. */
 class RestartDuringInstallTest {
   private final SimulatedCluster cluster = new SimulatedCluster(3);
   private final SimulatedMember leader = cluster.waitForLeader();
@@ -16,7 +17,12 @@ class RestartDuringInstallTest {
   private final SimulatedMember follower = cluster.listOtherMembers(leader).getLast();
 
   @BeforeEach
-  void startInstall() {
+  void setUp() {
+    startInstall(cluster, leader, receiver);
+  }
+
+  private static void startInstall(
+      SimulatedCluster cluster, SimulatedMember leader, SimulatedMember receiver) {
     cluster.isConfirmingDisks = false;
     cluster.waitUntilApplied(receiver, cluster.proposeCommands(leader, 2, 4));
     cluster.isolateMember(receiver.id);
@@ -81,6 +87,63 @@ class RestartDuringInstallTest {
     cluster.runFor(5_000);
 
     assertThat(leader.replica.getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void commitsSoonAfterARestart() {
+    assertCommitAfterRestart(cluster, follower);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the election of all voters times out before the receiver's vote is durable",
+      withExceptions = AssertionError.class)
+  void commitsSoonAfterARestartBesideASlowReceiver() {
+    receiver.store.extraSyncDelayMillis = 300;
+
+    assertCommitAfterRestart(cluster, follower);
+  }
+
+  @Test
+  void commitsAfterARestartOfOneOfFiveVoters() {
+    assertFiveVotersCommitAfterRestart(/* isOneVoterDead= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each admitted majority includes the receiver, and the dead voter cannot vote",
+      withExceptions = AssertionError.class)
+  void commitsAfterARestartOfOneOfFiveVotersBesideADeadOne() {
+    assertFiveVotersCommitAfterRestart(/* isOneVoterDead= */ true);
+  }
+
+  private static void assertFiveVotersCommitAfterRestart(boolean isOneVoterDead) {
+    SimulatedCluster cluster = new SimulatedCluster(5);
+    SimulatedMember leader = cluster.waitForLeader();
+    List<SimulatedMember> followers = cluster.listOtherMembers(leader);
+    startInstall(cluster, leader, followers.getFirst());
+    if (isOneVoterDead) {
+      cluster.crashMember(followers.get(1), 0);
+    }
+
+    assertCommitAfterRestart(cluster, followers.getLast());
+  }
+
+  private static void assertCommitAfterRestart(SimulatedCluster cluster, SimulatedMember member) {
+    SimulatedMember restarted = cluster.restartMember(member);
+    cluster.runFor(5_000);
+
+    long index =
+        cluster
+            .findLeader()
+            .map(leader -> cluster.proposeCommands(leader, 1, 4))
+            .orElse(RaftReplica.REFUSED);
+    cluster.runFor(1_000);
+
+    assertThat(index)
+        .as("index of a proposal 5 s after the restart")
+        .isPositive()
+        .isLessThanOrEqualTo(restarted.replica.getAppliedIndex());
   }
 
   private long commitAfterAdmission(SimulatedMember member) {

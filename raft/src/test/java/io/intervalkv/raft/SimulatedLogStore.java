@@ -18,6 +18,7 @@ final class SimulatedLogStore implements RaftLogStore {
   private boolean isSyncScheduled;
   private boolean isCrashed;
   boolean isStalled;
+  int extraSyncDelayMillis;
   int readCount;
   LongFunction<@Nullable LogEntry> entryCache = _ -> null;
 
@@ -128,7 +129,7 @@ final class SimulatedLogStore implements RaftLogStore {
     isSyncScheduled = true;
     int batchSize = operations.size();
     cluster.scheduleTask(
-        cluster.drawDiskDelayMillis(),
+        cluster.drawDiskDelayMillis() + extraSyncDelayMillis,
         () -> {
           completeOperations(isStalled ? 0 : batchSize);
           isSyncScheduled = false;

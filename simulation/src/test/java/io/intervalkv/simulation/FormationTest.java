@@ -199,6 +199,20 @@ class FormationTest {
     assertThat(nodes.get(2).listMaps()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Its flags name no cluster, and the former map lists none of its contacts",
+      withExceptions = AssertionError.class)
+  void ignoresFormerClusterThatListsNoContact() {
+    replaceClusterBesideFormerMember();
+    nodes.forEach(SimulatedNode::kill);
+
+    restartEmpty(2, new ClusterSource.Join(List.of(new NodeAddress("node5", 7400))));
+    scheduler.advanceTime(OBSERVATION_PERIOD);
+
+    assertThat(nodes.get(2).listMaps()).isEmpty();
+  }
+
   /** Forms a second cluster while a later node of the first is down, and returns the second id. */
   private long replaceClusterBesideFormerMember() {
     formCluster();

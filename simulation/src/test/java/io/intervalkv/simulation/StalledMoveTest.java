@@ -18,6 +18,7 @@ import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -168,7 +169,19 @@ class StalledMoveTest {
 
   @Test
   void keepsBalancingMovesBesideADrainWhoseTargetLacksSpace() {
-    SimulatedCluster cluster = startRefusedDrain();
+    assertBalancingMovesSurviveRetry(startRefusedDrain());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the next metadata leader does not know that the drain's target has refused replicas",
+      withExceptions = AssertionError.class)
+  void keepsBalancingMovesIfTheMetadataLeaderChangesAfterARefusal() {
+    assertBalancingMovesSurviveRetry(
+        startRefusedDrain(/* refusalDelays= */ List.of(Duration.ZERO)));
+  }
+
+  private static void assertBalancingMovesSurviveRetry(SimulatedCluster cluster) {
     List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
 
     waitForEndOfRefusal(cluster);
@@ -204,19 +217,23 @@ class StalledMoveTest {
         > shard.generation();
   }
 
+  /** A node repeats its refusal, which thereby reaches the next metadata leader too. */
+  private static SimulatedCluster startRefusedDrain() {
+    return startRefusedDrain(Collections.nCopies(5, Duration.ofSeconds(2)));
+  }
+
   /**
    * Node 4 refuses the replicas of the draining node 1, and node 5 is the target of balancing
    * moves.
    */
-  private static SimulatedCluster startRefusedDrain() {
+  private static SimulatedCluster startRefusedDrain(List<Duration> refusalDelays) {
     SimulatedCluster cluster =
         SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(3, 12));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
     addNodeWithEndlessCopies(cluster, getNode(cluster, 1).getConfig().zone());
     drainNode(cluster, 1);
-    // A node repeats its refusal, which thereby reaches the next metadata leader too.
-    for (int index = 0; index < 5; index++) {
-      cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+    for (Duration delay : refusalDelays) {
+      cluster.getScheduler().advanceTime(delay);
       sendRequest(cluster, new Request.RefuseReplicas(4));
     }
     addNodeWithEndlessCopies(cluster, getNode(cluster, 3).getConfig().zone());

@@ -9,12 +9,15 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Blocks new connections to a node. The one with the lowest id opens all of its peers' itself. */
 class UnreachableLeaderTest {
@@ -32,8 +35,12 @@ class UnreachableLeaderTest {
     readAllShards();
   }
 
-  @Test
-  void servesAllShardsAfterARestartBehindAFirewall() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void servesAllShardsAfterARestartBehindAFirewall(boolean hasDefaultConfiguration) {
+    if (hasDefaultConfiguration) {
+      cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+    }
     blockPort(1);
     restartNode(1);
     advanceSeconds(60);
@@ -165,6 +172,38 @@ class UnreachableLeaderTest {
 
     assertThat(countLeaderships(3)).isEqualTo(initialCount).isEqualTo(1);
     assertLeadersAreStable();
+  }
+
+  @Test
+  void replacesABlockedLeaderWithItsOnlyRunningPeer() {
+    blockLeaderWithOneRunningPeer(/* isPeerAvoidingLeadership= */ false);
+
+    readAllShardsWithRetries();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a single report of a blocked port does not count if its sender has a worse rank",
+      withExceptions = AssertionError.class)
+  void replacesABlockedLeaderWithAPeerThatAvoidsLeadership() {
+    blockLeaderWithOneRunningPeer(/* isPeerAvoidingLeadership= */ true);
+
+    readAllShardsWithRetries();
+  }
+
+  /** Blocks the port of node 1 while node 2 is dead. */
+  private void blockLeaderWithOneRunningPeer(boolean isPeerAvoidingLeadership) {
+    cluster = new SimulatedCluster(new Scheduler(1, new Trace(null)), CONFIGURATION);
+    if (isPeerAvoidingLeadership) {
+      cluster.setAvoidsLeadership(getNode(3));
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.waitForResult(cluster.initializeCluster());
+    cluster.waitUntilHealthy();
+    advanceSeconds(10);
+    getNode(2).kill();
+    advanceSeconds(10);
+    blockPort(1);
   }
 
   private SimulatedNode getNode(int nodeId) {
