@@ -163,7 +163,8 @@ class UnavailableParticipantTest {
     shard.advanceMillis(1000);
 
     ScanRange range = new ScanRange(partition, new byte[0], null);
-    Call shortScan = shard.sendRequest(new Request.Scan(0, version, range, 1, false, null));
+    long scanVersion = shard.readLatest(shard.createKey()).getResult().validThrough();
+    Call shortScan = shard.sendRequest(new Request.Scan(0, scanVersion, range, 1, false, null));
     List<Call> reads =
         List.of(
             shard.readLatest(counter),
