@@ -36,3 +36,14 @@ and the third `--server-cpus 0-23 --client-cpus 24-31 --warmup-seconds 15`.
 | `--nodes 6 --shards 300 --loops 3 --rate 2000 --keys 800000 --keys-per-transaction 10 --fault pause-follower --seconds 15` | Commit p99, ms | 6.6, 8.0, 7.9 | 8.7, 7.3, 7.4 |
 
 The run with 160 ms missed the end-to-end limit, and had 5 leader changes. Its cause was not traced.
+
+## All fixes
+
+The first command again, in three alternating runs without a violation or an unknown outcome.
+
+| Commit | Server µs per commit | Client µs per commit | Commit p99, ms | End-to-end p99, ms | Refused or timed out, of 480,000 |
+|---|---|---|---|---|---|
+| `54dd0cf3` | 171, 157, 182 | 66, 61, 71 | 12.7, 12.5, 15.1 | 36, 35, 43 | 0, 0, 38 |
+| `92a29c9b` | 190, 191, 190 | 82, 92, 86 | 21.2, **95.2**, 16.5 | 69, **360**, 50 | 87, 167, 72 |
+
+One run missed both latency limits. Its virtual CPUs waited 5 s for the host, against at most 2.5 s in the others. Its cause was not traced.

@@ -20,3 +20,6 @@ Periodic probes were rejected for their idle traffic, and relays on the replicat
 
 **Test.** 11 of the 14 cases of `UnreachableLeaderTest` fail without the fix. On real processes, the tester's case passes, and so do a cold start,
 `SIGSTOP`, `SIGKILL` and `SIGTERM` of another node while the port of node 1 is blocked. Seeds 1 to 1,500 pass.
+
+A third tester showed that the blocked node need not lead already. When the third replica stops, a leader that avoids leadership transfers its shards to it.
+That came with the confirmation by the peer, which stays because it repairs a case with one fault.
