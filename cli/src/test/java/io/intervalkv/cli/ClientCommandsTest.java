@@ -186,8 +186,8 @@ class ClientCommandsTest {
       byte[] handshake =
           ByteBuffer.allocate(29)
               .putInt(0x49564B56)
-              .putInt(5)
-              .putInt(5)
+              .putInt(6)
+              .putInt(6)
               .putInt(25, endpoint)
               .array();
       assertThat(exchangeBytes(node, "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8)))

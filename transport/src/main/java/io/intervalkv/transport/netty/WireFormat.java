@@ -26,8 +26,8 @@ public final class WireFormat {
   /** "IVKV" in ASCII. */
   static final int MAGIC = 0x49564B56;
 
-  static final int MIN_VERSION = 5;
-  static final int MAX_VERSION = 5;
+  static final int MIN_VERSION = 6;
+  static final int MAX_VERSION = 6;
   public static final int HANDSHAKE_BYTES = 29;
   static final long HANDSHAKE_TIMEOUT_MILLIS = 3_000;
 
