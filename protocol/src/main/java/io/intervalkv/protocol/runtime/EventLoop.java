@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 public interface EventLoop {
   /** A scheduled task. */
   interface Timer {
-    /** Prevents the task from running. Has no effect if it has run. */
+    /** Prevents the task from running, and releases it. Has no effect if it has run. */
     void cancel();
   }
 
@@ -40,7 +40,10 @@ public interface EventLoop {
    */
   void execute(Runnable task);
 
-  /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
+  /**
+   * Runs {@code task} once, no earlier than {@code delayNanos} from now. An owner that ends before
+   * the loop schedules through a {@link ScopedEventLoop}.
+   */
   Timer schedule(long delayNanos, Runnable task);
 
   /**

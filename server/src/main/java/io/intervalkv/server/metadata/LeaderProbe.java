@@ -6,6 +6,7 @@ import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.HashMap;
@@ -29,12 +30,14 @@ final class LeaderProbe {
   private static final Request PROBE_REQUEST = new Request.ListUndecided(Long.MAX_VALUE);
 
   private final LoopContext context;
+  private final EventLoop loop;
   private final Consumer<ShardInfo> timeoutListener;
   private Map<Integer, Long> generationsByShardId = Map.of();
   private @Nullable ClusterMap map;
 
-  LeaderProbe(LoopContext context, Consumer<ShardInfo> timeoutListener) {
+  LeaderProbe(LoopContext context, EventLoop loop, Consumer<ShardInfo> timeoutListener) {
     this.context = context;
+    this.loop = loop;
     this.timeoutListener = timeoutListener;
   }
 
@@ -63,7 +66,7 @@ final class LeaderProbe {
   }
 
   private void scheduleProbe(ShardInfo shard) {
-    context.getEventLoop().schedule(INTERVAL_NANOS, () -> sendProbe(shard));
+    loop.schedule(INTERVAL_NANOS, () -> sendProbe(shard));
   }
 
   private void sendProbe(ShardInfo shard) {
@@ -71,9 +74,9 @@ final class LeaderProbe {
       return;
     }
     ProbeHandler handler = new ProbeHandler(shard);
-    long deadlineNanos = context.getEventLoop().getMonotonicNanos() + TIMEOUT_NANOS;
+    long deadlineNanos = loop.getMonotonicNanos() + TIMEOUT_NANOS;
     context.getRequester().sendRequest(shard.shardId(), PROBE_REQUEST, deadlineNanos, handler);
-    context.getEventLoop().schedule(TIMEOUT_NANOS / 2, handler::checkMembersIfUnanswered);
+    loop.schedule(TIMEOUT_NANOS / 2, handler::checkMembersIfUnanswered);
   }
 
   /** Ignores a timeout if no member is reachable, because this node's links may be the cause. */
@@ -91,7 +94,7 @@ final class LeaderProbe {
         return;
       }
       // Precedes the deadline of the probe, which then has time to use a restored link.
-      long deadlineNanos = context.getEventLoop().getMonotonicNanos() + TIMEOUT_NANOS / 4;
+      long deadlineNanos = loop.getMonotonicNanos() + TIMEOUT_NANOS / 4;
       for (int endpoint : shard.listMembers()) {
         // A member that is down may itself have no link to the leader.
         if (!Objects.requireNonNull(map).getHost(endpoint).isDown()) {

@@ -7,7 +7,7 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
-import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.placement.MapDraft;
 import io.intervalkv.server.placement.MembershipChanges;
 import io.intervalkv.server.placement.PlacementPlanner;
@@ -49,7 +49,7 @@ final class MapEditor {
 
   private final LoopContext context;
   private final BlockingExecutor executor;
-  private final EventLoop loop;
+  private final ScopedEventLoop loop;
   private final MembershipSettings settings;
   private final Proposer proposer;
 
@@ -82,7 +82,6 @@ final class MapEditor {
   private boolean isBusy;
 
   private long nextEpochNanos;
-  private boolean isStopped;
 
   MapEditor(
       LoopContext context,
@@ -91,14 +90,14 @@ final class MapEditor {
       Proposer proposer,
       ClusterMap map) {
     this.context = context;
-    this.loop = context.getEventLoop();
+    this.loop = new ScopedEventLoop(context.getEventLoop(), "the term of the metadata shard");
     this.settings = settings;
     this.proposer = proposer;
     this.executor = executor;
     this.nonces = new NonceTable(loop.getRandom(), /* slotCount= */ 1);
     this.committedMap = map;
     this.nextEpochNanos = loop.getMonotonicNanos();
-    this.leaderProbe = new LeaderProbe(context, this::handleLeaderlessShard);
+    this.leaderProbe = new LeaderProbe(context, loop, this::handleLeaderlessShard);
     leaderProbe.applyMap(map);
     schedulePlan();
     // The map does not store when the previous leader marked a node as down.
@@ -136,13 +135,13 @@ final class MapEditor {
   void handleApplied() {
     Runnable task = commitTask;
     commitTask = null;
-    if (task != null && !isStopped) {
+    if (task != null && !loop.isClosed()) {
       task.run();
     }
   }
 
   void stop() {
-    isStopped = true;
+    loop.close();
     leaderProbe.stop();
   }
 
@@ -180,9 +179,6 @@ final class MapEditor {
   }
 
   private void startPlan() {
-    if (isStopped) {
-      return;
-    }
     ClusterMap base = committedMap;
     List<PendingRequest> requests = waitingRequests;
     waitingRequests = new ArrayList<>();
@@ -227,7 +223,7 @@ final class MapEditor {
   }
 
   private void proposePlan(Plan plan, List<PendingRequest> requests) {
-    if (isStopped) {
+    if (loop.isClosed()) {
       return;
     }
     if (plan.command.length == 0 && requests.isEmpty()) {

@@ -21,8 +21,10 @@ final class MetadataService implements LeaderService {
   private final WatermarkTree tree;
   private final LoopContext context;
   private final MapEditor editor;
+  private final Runnable stopCallback;
 
-  MetadataService(LoopContext context, MapEditor editor) {
+  MetadataService(LoopContext context, MapEditor editor, Runnable stopCallback) {
+    this.stopCallback = stopCallback;
     this.editor = editor;
     this.context = context;
     this.tree = new WatermarkTree(context.getClusterMap(), ClusterMap.METADATA_SHARD_ID);
@@ -61,5 +63,6 @@ final class MetadataService implements LeaderService {
   @Override
   public void stop() {
     editor.stop();
+    stopCallback.run();
   }
 }

@@ -64,7 +64,7 @@ public final class MetadataStateMachine implements StateMachine {
     ClusterMap nodeMap = context.getClusterMap();
     ClusterMap latestMap = map == null || map.getEpoch() < nodeMap.getEpoch() ? nodeMap : map;
     editor = new MapEditor(context, executor, settings, proposer, latestMap);
-    return new MetadataService(context, editor);
+    return new MetadataService(context, editor, () -> editor = null);
   }
 
   @Override

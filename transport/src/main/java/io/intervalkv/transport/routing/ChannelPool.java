@@ -23,7 +23,7 @@ final class ChannelPool {
   private final int sourceEndpoint;
   private final RequestChannel.Listener listener;
   private final Map<Integer, RequestChannel> channelsByEndpoint = new LinkedHashMap<>();
-  private EventLoop.@Nullable Timer idleTimer;
+  private boolean isIdleCheckScheduled;
 
   ChannelPool(
       EventLoop loop, Connector connector, int sourceEndpoint, RequestChannel.Listener listener) {
@@ -40,8 +40,9 @@ final class ChannelPool {
 
   RequestChannel getChannel(ClusterMap map, int endpoint) {
     // A client keeps its connections, so that its first request after a pause needs no handshake.
-    if (idleTimer == null && sourceEndpoint != Endpoints.NONE) {
-      idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, this::closeIdleConnections);
+    if (!isIdleCheckScheduled && sourceEndpoint != Endpoints.NONE) {
+      isIdleCheckScheduled = true;
+      loop.schedule(IDLE_TIMEOUT_NANOS, this::closeIdleConnections);
     }
     return channelsByEndpoint.computeIfAbsent(
         endpoint,
@@ -70,15 +71,12 @@ final class ChannelPool {
   }
 
   void close() {
-    if (idleTimer != null) {
-      idleTimer.cancel();
-    }
     channelsByEndpoint.values().forEach(RequestChannel::close);
   }
 
   private void closeIdleConnections() {
     channelsByEndpoint.values().forEach(RequestChannel::closeIfUnused);
-    idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, this::closeIdleConnections);
+    loop.schedule(IDLE_TIMEOUT_NANOS, this::closeIdleConnections);
   }
 
   private static @Nullable NodeAddress findAddress(ClusterMap map, int endpoint) {

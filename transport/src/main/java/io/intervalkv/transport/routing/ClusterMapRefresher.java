@@ -49,10 +49,9 @@ final class ClusterMapRefresher {
 
   private long sourceEpoch;
   private boolean hasRecentReply;
-  private EventLoop.@Nullable Timer fetchDelay;
+  private boolean isFetchScheduled;
   private EventLoop.@Nullable Timer fetchTimeout;
   private EventLoop.@Nullable Timer searchTimeout;
-  private EventLoop.@Nullable Timer idleTimer;
   private @Nullable ClusterMapLoader search;
   private long nextSearchNanos;
   private long searchIntervalNanos = MIN_SEARCH_INTERVAL_NANOS;
@@ -84,14 +83,14 @@ final class ClusterMapRefresher {
     if (lastNodeId > router.getClusterMap().getLastNodeId()) {
       fetchMapIfStale();
     }
-    if (fetchDelay == null) {
-      fetchDelay =
-          loop.schedule(
-              loop.getRandom().nextLong(MAX_FETCH_DELAY_NANOS),
-              () -> {
-                fetchDelay = null;
-                fetchMapIfStale();
-              });
+    if (!isFetchScheduled) {
+      isFetchScheduled = true;
+      loop.schedule(
+          loop.getRandom().nextLong(MAX_FETCH_DELAY_NANOS),
+          () -> {
+            isFetchScheduled = false;
+            fetchMapIfStale();
+          });
     }
   }
 
@@ -171,21 +170,18 @@ final class ClusterMapRefresher {
   /** Without these searches, an idle client could miss the replacement of every node it knows. */
   void scheduleIdleSearch() {
     hasRecentReply = false;
-    idleTimer =
-        loop.schedule(
-            loop.getRandom().nextLong(MIN_IDLE_INTERVAL_NANOS, 2 * MIN_IDLE_INTERVAL_NANOS),
-            () -> {
-              if (!hasRecentReply) {
-                searchMapIfDue();
-              }
-              scheduleIdleSearch();
-            });
+    loop.schedule(
+        loop.getRandom().nextLong(MIN_IDLE_INTERVAL_NANOS, 2 * MIN_IDLE_INTERVAL_NANOS),
+        () -> {
+          if (!hasRecentReply) {
+            searchMapIfDue();
+          }
+          scheduleIdleSearch();
+        });
   }
 
   void close() {
     source = null;
-    cancelTimer(fetchDelay);
-    cancelTimer(idleTimer);
     finishFetch();
     finishSearch();
   }

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.transport.Connector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,6 +38,10 @@ public final class ShardRouter implements ShardRequester {
   private static final long ABANDONED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
+
+  /** Schedules all timers except those that report a failure, which must outlive a close. */
+  private final ScopedEventLoop scope;
+
   private final int sourceEndpoint;
   private final ServerClock clock;
   private final PastVersionBound pastVersionBound;
@@ -55,7 +60,6 @@ public final class ShardRouter implements ShardRequester {
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
   private long initialMinPreferredVersion;
-  private boolean isClosed;
 
   /**
    * Creates a router for a known map. It opens no connection before the first request.
@@ -73,11 +77,12 @@ public final class ShardRouter implements ShardRequester {
       int sourceEndpoint,
       List<NodeAddress> seeds) {
     this.loop = loop;
+    this.scope = new ScopedEventLoop(loop, "a router");
     this.map = map;
     this.sourceEndpoint = sourceEndpoint;
-    this.sweepTimer = new SweepTimer(loop, this::sweepRoutes);
-    this.channels = new ChannelPool(loop, connector, sourceEndpoint, new ChannelListener());
-    this.refresher = new ClusterMapRefresher(loop, connector, this, seeds, sourceEndpoint);
+    this.sweepTimer = new SweepTimer(scope, this::sweepRoutes);
+    this.channels = new ChannelPool(scope, connector, sourceEndpoint, new ChannelListener());
+    this.refresher = new ClusterMapRefresher(scope, connector, this, seeds, sourceEndpoint);
     this.clock = new ServerClock(loop);
     this.pastVersionBound = new PastVersionBound(loop);
   }
@@ -116,7 +121,7 @@ public final class ShardRouter implements ShardRequester {
 
   /** Adopts {@code newMap} if it is a later epoch of the same cluster. Calls no reply handler. */
   public void updateClusterMap(ClusterMap newMap) {
-    if (isClosed
+    if (scope.isClosed()
         || newMap.getClusterId() != map.getClusterId()
         || newMap.getEpoch() <= map.getEpoch()) {
       return;
@@ -263,7 +268,7 @@ public final class ShardRouter implements ShardRequester {
   /** Lets a request time out soon if it is still pending, which releases it and its handler. */
   public void abandonRequest(long requestId) {
     PendingRequest request = requests.findRequest(requestId);
-    if (request != null && !isClosed) {
+    if (request != null && !scope.isClosed()) {
       long nowNanos = loop.getMonotonicNanos();
       request.route.limitDeadline(request, nowNanos + ABANDONED_TIMEOUT_NANOS);
       sweepTimer.scheduleSweep(request.route, nowNanos);
@@ -283,7 +288,7 @@ public final class ShardRouter implements ShardRequester {
           handler);
       return;
     }
-    RequestChannel leader = isClosed ? null : channels.findChannel(map, leaderEndpoint);
+    RequestChannel leader = scope.isClosed() ? null : channels.findChannel(map, leaderEndpoint);
     if (leader != null) {
       leader.trySend(frame, loop.getMonotonicNanos());
     }
@@ -306,20 +311,20 @@ public final class ShardRouter implements ShardRequester {
 
   @Override
   public void sendOneWay(int shardId, Request request) {
-    if (!isClosed) {
+    if (!scope.isClosed()) {
       getRoute(shardId).sendOneWay(request, loop.getMonotonicNanos());
     }
   }
 
   /** Sends no further frame, and calls no reply handler. {@link #close} must follow. */
   public void stopSending() {
-    isClosed = true;
+    scope.close();
     channels.disableChannels();
   }
 
   /** Closes the connections after the frames sent so far. Pending and later requests time out. */
   public void close() {
-    isClosed = true;
+    scope.close();
     if (seedComparison != null) {
       seedComparison.close();
     }
@@ -334,7 +339,7 @@ public final class ShardRouter implements ShardRequester {
   }
 
   boolean isClosed() {
-    return isClosed;
+    return scope.isClosed();
   }
 
   private void failRequest(ReplyHandler handler, String error) {
@@ -354,8 +359,9 @@ public final class ShardRouter implements ShardRequester {
       @Nullable RequestFrame relayed,
       long deadlineNanos,
       ReplyHandler handler) {
-    if (isClosed || requests.isFull()) {
-      failRequest(handler, isClosed ? "the router is closed" : "too many requests are pending");
+    if (scope.isClosed() || requests.isFull()) {
+      failRequest(
+          handler, scope.isClosed() ? "the router is closed" : "too many requests are pending");
       return 0;
     }
     // The other half is left to the shards that answer, and to commits and their outcomes.

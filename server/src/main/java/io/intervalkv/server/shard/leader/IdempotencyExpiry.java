@@ -8,6 +8,7 @@ import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LoopContext;
@@ -36,7 +37,7 @@ final class IdempotencyExpiry {
   private static final long PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final LoopContext loopContext;
-  private final LeaderTerm term;
+  private final ScopedEventLoop term;
   private final ShardSettings settings;
   private final int shardId;
   private final ShardState store;
@@ -45,7 +46,7 @@ final class IdempotencyExpiry {
 
   IdempotencyExpiry(
       LoopContext loopContext,
-      LeaderTerm term,
+      ScopedEventLoop term,
       ShardSettings settings,
       int shardId,
       ShardState store,
@@ -61,7 +62,7 @@ final class IdempotencyExpiry {
   }
 
   void scheduleFirstPass() {
-    term.scheduleTask(settings.maintenanceInterval().toNanos(), () -> readPage(null));
+    term.schedule(settings.maintenanceInterval().toNanos(), () -> readPage(null));
   }
 
   private void readPage(@Nullable Key afterKey) {
@@ -85,9 +86,9 @@ final class IdempotencyExpiry {
             .toList();
     long delayNanos =
         page.lastKey() == null ? retention.toNanos() / PASSES_PER_RETENTION : PAGE_DELAY_NANOS;
-    term.scheduleTask(delayNanos, () -> readPage(page.lastKey()));
+    term.schedule(delayNanos, () -> readPage(page.lastKey()));
     if (!deletes.isEmpty()) {
-      term.scheduleTask(0, () -> deleteRows(deletes, nowMicros));
+      term.schedule(0, () -> deleteRows(deletes, nowMicros));
     }
   }
 

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.loop.IntentBudget;
 import io.intervalkv.server.shard.ShardContext;
@@ -67,7 +68,7 @@ final class IntentTable {
 
   private final LoopContext loopContext;
   private final IntentBudget budget;
-  private final LeaderTerm term;
+  private final ScopedEventLoop term;
   private final KeyTable keys;
   private final RangeTable ranges;
   private final EffectiveRoundTrip roundTrip;
@@ -83,7 +84,7 @@ final class IntentTable {
 
   IntentTable(
       ShardContext loopContext,
-      LeaderTerm term,
+      ScopedEventLoop term,
       KeyTable keys,
       RangeTable ranges,
       EffectiveRoundTrip roundTrip,
@@ -377,7 +378,7 @@ final class IntentTable {
     if (queue.timer != null) {
       queue.timer.cancel();
     }
-    queue.timer = term.scheduleTask(delayNanos, () -> serveQueue(state, queue));
+    queue.timer = term.schedule(delayNanos, () -> serveQueue(state, queue));
   }
 
   /** Grants the intent to the first waiter if it is due, and sets the time to check again. */
@@ -475,7 +476,7 @@ final class IntentTable {
   private void scheduleSweep() {
     if (!isSweepScheduled && !owners.isEmpty()) {
       isSweepScheduled = true;
-      term.scheduleTask(SWEEP_INTERVAL_NANOS, this::sweepOwners);
+      term.schedule(SWEEP_INTERVAL_NANOS, this::sweepOwners);
     }
   }
 

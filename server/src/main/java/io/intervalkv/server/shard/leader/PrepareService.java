@@ -6,6 +6,7 @@ import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.concurrency.CommandLog;
 import io.intervalkv.server.shard.concurrency.EffectiveRoundTrip;
@@ -45,7 +46,7 @@ final class PrepareService {
   private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext loopContext;
-  private final LeaderTerm term;
+  private final ScopedEventLoop term;
   private final ShardSettings settings;
   private final CommandLog log;
   private final VersionBounds bounds;
@@ -64,7 +65,7 @@ final class PrepareService {
 
   PrepareService(
       LoopContext loopContext,
-      LeaderTerm term,
+      ScopedEventLoop term,
       ShardSettings settings,
       CommandLog log,
       VersionBounds bounds,
@@ -188,7 +189,7 @@ final class PrepareService {
      * A vote cannot be dropped, so one beyond the budget needs evidence that it will be decided.
      */
     private void awaitParticipants(long sizeBytes, long deadlineNanos, Runnable completion) {
-      term.scheduleTask(
+      term.schedule(
           PROBE_POLL_NANOS,
           () -> {
             if (!attempt.isValidating()) {
@@ -292,8 +293,7 @@ final class PrepareService {
         long waitNanos = Math.max(YOUNGER_WAIT_NANOS, WAIT_ROUND_TRIP_COUNT * roundTrip.getNanos());
         boolean isOlder = holder != null && attempt.getStartMicros() < holder.getStartMicros();
         waitTimer =
-            term.scheduleTask(
-                isOlder ? OLDER_WAIT_FACTOR * waitNanos : waitNanos, this::handleTimeout);
+            term.schedule(isOlder ? OLDER_WAIT_FACTOR * waitNanos : waitNanos, this::handleTimeout);
       }
     }
 

@@ -2,6 +2,7 @@ package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.shard.concurrency.AttemptTable;
 import io.intervalkv.server.shard.concurrency.CommandLog;
 import io.intervalkv.server.shard.concurrency.IntentLease;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts the operations that serve reads of keys, ranges, namespaces and the shard's version. */
 final class ReadService {
   private final ReadCoordinator coordinator;
-  private final LeaderTerm term;
+  private final ScopedEventLoop term;
   private final ShardState store;
   private final CommandLog log;
   private final VersionBounds bounds;
@@ -25,7 +26,7 @@ final class ReadService {
 
   ReadService(
       ReadCoordinator coordinator,
-      LeaderTerm term,
+      ScopedEventLoop term,
       ShardState store,
       CommandLog log,
       VersionBounds bounds,

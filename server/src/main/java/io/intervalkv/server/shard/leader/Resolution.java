@@ -5,6 +5,7 @@ import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.transport.routing.ShardRequester;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Resolution {
   private final ShardRequester requester;
   private final ParticipantRequester participantRequester;
-  private final LeaderTerm term;
+  private final ScopedEventLoop term;
   private final int shardId;
   private final DecisionRecorder decisions;
   private final ShardAttempt attempt;
@@ -34,7 +35,7 @@ final class Resolution {
   Resolution(
       ShardRequester requester,
       ParticipantRequester participantRequester,
-      LeaderTerm term,
+      ScopedEventLoop term,
       int shardId,
       DecisionRecorder decisions,
       ShardAttempt attempt,
@@ -78,7 +79,7 @@ final class Resolution {
   }
 
   private void finishParticipant(int participantIndex, @Nullable ParticipantState state) {
-    if (term.hasEnded()) {
+    if (term.isClosed()) {
       // A decision would resume waiting reads, whose store may be receiving a snapshot by now.
       return;
     }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.concurrency.AttemptTable;
 import io.intervalkv.server.shard.concurrency.CommandLog;
@@ -16,7 +17,7 @@ final class RetentionClockDriver {
   private static final int MAX_INTERVAL_COUNT = 2;
 
   private final LoopContext loopContext;
-  private final LeaderTerm term;
+  private final ScopedEventLoop term;
   private final ShardSettings settings;
   private final ShardStateMachine stateMachine;
   private final AttemptTable attempts;
@@ -31,7 +32,7 @@ final class RetentionClockDriver {
 
   RetentionClockDriver(
       LoopContext loopContext,
-      LeaderTerm term,
+      ScopedEventLoop term,
       ShardSettings settings,
       ShardStateMachine stateMachine,
       AttemptTable attempts,

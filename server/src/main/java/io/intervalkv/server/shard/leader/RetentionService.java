@@ -3,6 +3,7 @@ package io.intervalkv.server.shard.leader;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.metadata.WatermarkTree;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.concurrency.VersionBounds;
@@ -25,7 +26,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   private static final Duration CRITICAL_RETENTION = Duration.ofSeconds(3);
 
   private final LoopContext loopContext;
-  private final LeaderTerm term;
+  private final ScopedEventLoop term;
   private final ShardSettings settings;
   private final int shardId;
   private final ShardStateMachine stateMachine;
@@ -45,7 +46,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
 
   RetentionService(
       LoopContext loopContext,
-      LeaderTerm term,
+      ScopedEventLoop term,
       ShardSettings settings,
       int shardId,
       ShardStateMachine stateMachine,
@@ -90,7 +91,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
             () -> {
               reportResolved();
               // The leaders of a loop log at the same time, and so share packets and syncs.
-              term.scheduleTask(
+              term.schedule(
                   intervalNanos - term.getMonotonicNanos() % intervalNanos, this::logBounds);
             });
   }

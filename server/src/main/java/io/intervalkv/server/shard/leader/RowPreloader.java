@@ -2,7 +2,7 @@ package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.ScannedRow;
-import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.ShardSettings;
@@ -27,7 +27,7 @@ final class RowPreloader {
   private static final long MAX_WARMUP_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ShardContext context;
-  private final EventLoop loop;
+  private final ScopedEventLoop loop;
   private final ShardSettings settings;
   private final ShardState store;
   private final RowCache cache;
@@ -45,7 +45,7 @@ final class RowPreloader {
       ShardState store,
       BiConsumer<Key, StoredRow> rowConsumer) {
     this.context = context;
-    this.loop = context.getEventLoop();
+    this.loop = new ScopedEventLoop(context.getEventLoop(), "a row preloader");
     this.settings = settings;
     this.store = store;
     this.cache = context.getRowCache();
@@ -65,6 +65,7 @@ final class RowPreloader {
   }
 
   void stopPreload() {
+    loop.close();
     isFinished = true;
   }
 
@@ -75,11 +76,7 @@ final class RowPreloader {
   private void schedulePage(byte[] position) {
     loop.schedule(
         cache.reservePreloadDelay(loop.getMonotonicNanos(), PAGE_INTERVAL_NANOS),
-        () -> {
-          if (!isFinished) {
-            store.preloadRows(position, PAGE_LIMITS, this::cacheRows);
-          }
-        });
+        () -> store.preloadRows(position, PAGE_LIMITS, this::cacheRows));
   }
 
   private void cacheRows(PreloadPage page) {

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.concurrency.AttemptTable;
@@ -34,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardLeader implements LeaderService {
   private final ShardStateMachine stateMachine;
-  private final LeaderTerm term;
+
+  /** Schedules all timers of this leader, and is closed when the term ends. */
+  private final ScopedEventLoop term;
+
   private final CommandLog log;
   private final KeyTable keys;
   private final VersionBounds bounds;
@@ -72,8 +76,9 @@ final class ShardLeader implements LeaderService {
     this.stateMachine = stateMachine;
     this.keys = keys;
     this.stopCallback = stopCallback;
-    EventLoop eventLoop = context.getEventLoop();
     int shardId = shard.shardId();
+    EventLoop eventLoop = context.getEventLoop();
+    term = new ScopedEventLoop(eventLoop, "the term of shard " + shardId);
     long maxVersion = stateMachine.getMaxVersion();
 
     log =
@@ -96,7 +101,6 @@ final class ShardLeader implements LeaderService {
             roundTrip);
     ledger = new VoteLedger(context, log, bounds, keys, ranges, attempts);
 
-    term = new LeaderTerm(eventLoop);
     retentionClock = new RetentionClockDriver(context, term, settings, stateMachine, attempts, log);
     pins = new PinTable(context, shardId, log, bounds, attempts, retentionClock, stateMachine);
     restoreLock = new RestoreLock(log, bounds, stateMachine);
@@ -144,7 +148,7 @@ final class ShardLeader implements LeaderService {
   }
 
   private void startServing(@Nullable LeaderState inheritedState) {
-    if (term.hasEnded()) {
+    if (term.isClosed()) {
       return;
     }
     recovery.watchInheritedVotes(inheritedState == null ? List.of() : inheritedState.votes());
@@ -290,7 +294,7 @@ final class ShardLeader implements LeaderService {
 
   @Override
   public @Nullable LeaderState exportState() {
-    if (!term.hasEnded()) {
+    if (!term.isClosed()) {
       throw new InvariantViolationError("a serving leader exports its read versions");
     }
     return deferredRequests == null ? stateTransfer.exportState() : null;
@@ -298,7 +302,7 @@ final class ShardLeader implements LeaderService {
 
   @Override
   public void stop() {
-    term.endTerm();
+    term.close();
     log.stopProposing();
     ledger.close();
     intents.releaseBudget();
