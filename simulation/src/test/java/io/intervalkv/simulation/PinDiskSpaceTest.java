@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.status.PinDetails;
+import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,22 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
     assertTooOld(oldSnapshot.getAsync(keys.getFirst()), "the disk of node 3 was almost full");
     assertThat(listPinIds()).containsExactly(newSnapshot.getToken().pinId());
     assertThat(cluster.waitForResult(newSnapshot.getAsync(keys.getFirst()))).contains(VALUE);
+  }
+
+  /** The check for early expiry excuses a pin only if this count has risen. */
+  @Test
+  void countsAPinThatASecondProcessOfANodeHasEnded() {
+    PinnedSnapshot snapshot = pinSnapshot(DAY);
+    List<SimulatedNode> duplicates = new ArrayList<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.loseMachine();
+      duplicates.add(cluster.startDuplicate(node, node.getDisk().copyBlocks()));
+    }
+    setFreeBytes(duplicates.getFirst(), DISK_BYTES / 10);
+    advanceTime(Duration.ofSeconds(15));
+
+    assertTooOld(snapshot.getAsync(keys.getFirst()), "the disk of node 1 was almost full");
+    assertThat(cluster.getServerEventCount(CounterNames.PINS_ENDED_FOR_DISK_SPACE)).isPositive();
   }
 
   @Test
