@@ -163,7 +163,7 @@ final class AppendStream {
   }
 
   private boolean isWindowOpen() {
-    return isProbing ? !isProbeOutstanding : inFlightBytes < context.settings.maxInFlightBytes();
+    return isProbing ? !isProbeOutstanding : inFlightBytes < context.settings.getWindowBytes();
   }
 
   private void rewindTo(long previousIndex) {
@@ -223,7 +223,7 @@ final class AppendStream {
     }
     long readEpoch = epoch;
     long readNextIndex = nextIndex;
-    long freeWindowBytes = context.settings.maxInFlightBytes() - inFlightBytes;
+    long freeWindowBytes = context.settings.getWindowBytes() - inFlightBytes;
     readBytes = Math.max(context.settings.maxAppendBytes(), Math.min(readBytes, freeWindowBytes));
     isReadingStore = true;
     context.store.readEntries(

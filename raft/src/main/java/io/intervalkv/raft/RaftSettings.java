@@ -7,7 +7,7 @@ package io.intervalkv.raft;
  *     election timeout
  * @param snapshotRetryDelayNanos the delay between a snapshot transfer and the next to that member
  * @param maxAppendBytes the size of one append; a larger entry travels alone
- * @param maxInFlightBytes the unacknowledged size per follower at which the leader stops sending
+ * @param maxInFlightBytes the upper bound of the unacknowledged size per follower
  * @param maxRetainedBytes the size of applied, durable entries kept in memory for a slow follower.
  *     Each young collection copies them.
  * @param maxBacklogBytes the size of unapplied or non-durable entries above which a follower drops
@@ -36,6 +36,15 @@ public record RaftSettings(
     if (value <= 0) {
       throw new IllegalArgumentException(name + "=" + value + " must be positive");
     }
+  }
+
+  /**
+   * Returns the unacknowledged size at which the leader stops sending. A follower drops appends
+   * above {@code maxBacklogBytes}, so that limit must hold two windows: one that the follower has
+   * yet to apply, and the next.
+   */
+  int getWindowBytes() {
+    return Math.min(maxInFlightBytes, Math.ceilDiv(maxBacklogBytes, 2));
   }
 
   public RaftSettings withMemoryBounds(int newMaxRetainedBytes, int newMaxBacklogBytes) {

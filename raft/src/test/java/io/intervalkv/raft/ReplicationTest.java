@@ -165,6 +165,25 @@ class ReplicationTest {
     assertThat(group.installCount).isZero();
   }
 
+  /** A window of {@code maxInFlightBytes} would be ten times the follower's backlog limit. */
+  @Test
+  void sendsEachEntryOnceIfBacklogLimitIsBelowInFlightLimit() {
+    SimulatedCluster group =
+        new SimulatedCluster(
+            1, 3, new RaftSettings(15_000_000, 40_000_000, 100, 10_000, 100_000, 1_000));
+    SimulatedMember sender = group.waitForLeader();
+    SimulatedMember receiver = group.listOtherMembers(sender).getFirst();
+    group.minDiskDelayMillis = 5;
+    group.maxDiskDelayMillis = 5;
+    group.sentEnvelopes.clear();
+
+    group.waitUntilApplied(receiver, group.proposeCommands(sender, 200, 4));
+
+    assertThat(group.listSentMessages(receiver.id, AppendRequest.class))
+        .flatMap(AppendRequest::entries)
+        .hasSize(200);
+  }
+
   @Test
   void resendsNothingWhenHeartbeatsOvertakeAppends() {
     cluster.extraDataDelayMillis = 4 * SimulatedCluster.ELECTION_TIMEOUT_MILLIS;
