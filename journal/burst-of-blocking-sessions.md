@@ -24,7 +24,7 @@ does not have to win a draw for each attempt. Five large steps of the backlog wi
 | The proxy's threshold | 118, 5,915, 1,677 | None |
 | Slow start, and backoffs in groups | 2, 0, 149 | The rate after 6 to 13 s |
 | Admission of all retries | 26, 0, 0 | The rate after 2 to 3 s in two runs, and none in the third |
-| But not after two conflicts; the fix for [finite bursts](finite-burst-refused.md) | 357, 199, 14 | None |
+| But not after two conflicts; the fix for [finite bursts](bugs/finite-burst-refused.md) | 357, 199, 14 | None |
 | Steps count as growth; 2 s without a deferral end an overload | 0, 0 | The limits after 5 and 4 s |
 | 1 s instead of 2 s | 0, 0, 0 | The rate after 5, 4 and 4 s; the limits after 5, 6 and 4 s |
 | The 1 s rule for a saturated loop; a quieter host | 0, 0, 0 | The rate after 3 s; the limits after 3, 4 and 3 s |

@@ -84,7 +84,7 @@ lose nearly all of them, so such entries repeat it instead, which costs nothing 
 ## Left open
 
 An install still deletes the receiver's old state before the new one is complete. That state is behind the leader's log, or damaged and kept in the
-replaced database. [Two such installs](interrupted-install-lost-shard.md) could leave one state. An unreadable sector of a log still fails each start.
+replaced database. [Two such installs](bugs/interrupted-install-lost-shard.md) could leave one state. An unreadable sector of a log still fails each start.
 
 ## Mistakes
 

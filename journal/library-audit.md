@@ -36,7 +36,7 @@ below was read against the source of RocksDB 11.8.1, Netty 4.2.21 or JDK 25, or 
 | `force` repeats after `EINTR`, and `ATOMIC_MOVE` is one `rename`. All reads and writes on a `FileChannel` loop over short counts | `FileChannelImpl`, `UnixFileSystem` |
 | No thread that uses a node's files is interrupted, which would close them | `ThreadExecutor` |
 
-A log batch started inside the sector in which its predecessor ended, which [a torn sector could damage](torn-log-sector.md).
+A log batch started inside the sector in which its predecessor ended, which [a torn sector could damage](bugs/torn-log-sector.md).
 
 ## Can paced compactions fall behind large writes?
 

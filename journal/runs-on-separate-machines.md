@@ -171,7 +171,7 @@ sessions that were connected to it. `disk-identity.md` has the design. A new run
 | `3baa2f6` | 1,600,001 to 1,630,000 | None. The sweep was stopped to free the machine |
 | `1c0a4ca` | 1,700,001 to 1,800,000 | None. Outside it, seed 8851059 of a nearby build lost two of three voters, an error of the injector (`7b3efd9`) |
 | `1b2867f` | 1,800,001 to 1,900,000 | None |
-| `4987da7` | 1,900,001 to 1,930,000 | 1905307, [since fixed](catch-up-abandoned-while-converging.md): a move does not finish within 60 s under load. Its target installs four snapshots, and falls behind the retained log after each of the first three. The seed allows 1,144 bytes in flight and retains 6,128. The shard keeps committing on three replicas |
+| `4987da7` | 1,900,001 to 1,930,000 | 1905307, [since fixed](bugs/catch-up-abandoned-while-converging.md): a move does not finish within 60 s under load. Its target installs four snapshots, and falls behind the retained log after each of the first three. The seed allows 1,144 bytes in flight and retains 6,128. The shard keeps committing on three replicas |
 
 `verify` passed again on `1b2867f`, with planned transfers, leadership by health and node admission; `docs/verification.md` has its counts. Netty reported one leaked
 read buffer on the thread of the check's own gRPC client, which was not traced.

@@ -19,7 +19,7 @@ without a fence became `UnsettledRequestException`, a subclass of `OutcomeUnknow
 but applications read that as "not booked". The cost is that a refusal under overload is now a cause instead of the exception. It gets no fence, which would
 add load. The exception's id is a placeholder for which `getOutcome` fails: any real id would be answered with "aborted".
 
-`abandoned-idempotent-calls.md` describes how a fence also stops calls that are still running.
+`bugs/abandoned-idempotent-calls.md` describes how a fence also stops calls that are still running.
 
 ## Scopes
 

@@ -21,8 +21,8 @@ The builds were `68f60056` and then `04237ad8`, with the changes to two tests be
 
 | Class | Failed runs | Runs after the fix, all passed | Cause |
 |---|---|---|---|
-| `StateDirectoryTest` | 2 | 40 | [A background compaction](manifest-test-raced-with-compaction.md) |
-| `NodeServerTest` | 3 | 100, and 60 of the method alone | [An obsolete segment](log-test-damaged-obsolete-segment.md) |
+| `StateDirectoryTest` | 2 | 40 | [A background compaction](bugs/manifest-test-raced-with-compaction.md) |
+| `NodeServerTest` | 3 | 100, and 60 of the method alone | [An obsolete segment](bugs/log-test-damaged-obsolete-segment.md) |
 
 The long classes of `cli` and `tools` ran only a few times, which says little about rare failures.
 

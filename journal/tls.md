@@ -18,7 +18,7 @@ connect at once would therefore cause an election.
 A test holds the lock that each handshake takes, on either side, and expects open connections to answer meanwhile.
 
 Handshakes that queue for longer than their 3 s timeout would use CPU and still fail, so a node ran at most 128 per loop and closed
-further connections at their first byte, which [a queue has replaced](stalled-tls-handshakes.md). A node with 2 loops got three bursts of 2,000 connections while it served 1,000
+further connections at their first byte, which [a queue has replaced](bugs/stalled-tls-handshakes.md). A node with 2 loops got three bursts of 2,000 connections while it served 1,000
 reservations/s. All were connected after 5.0, 2.8 and 2.5 s, with 3,500 to 3,600 retries per burst. No election happened in those
 16 s, and no request failed. Commit p99 per second was 11 to 83 ms, against 5 to 13 ms before. The machine was shared and had a load average of 27.
 That run had 19 elections afterward, at collector pauses of 64 to 138 ms on all three nodes, also the two that got no burst. An

@@ -66,5 +66,5 @@ The model test passed 20,000 seeds (`-Dwal.seedCount`; the default is 300). I re
 The reset record looked redundant, because the next checkpoint repeats it. It is not: while it is pending it stops
 truncation from removing the start of a divergent log, which the next recovery would report as a gap.
 
-Later changes: [the end record](damaged-log-tail.md), [aligned batches](torn-log-sector.md), [a bounded replay](unbounded-replay.md) and
-[copies of stalled entries](stalled-shard-pins-log.md).
+Later changes: [the end record](damaged-log-tail.md), [aligned batches](bugs/torn-log-sector.md), [a bounded replay](bugs/unbounded-replay.md) and
+[copies of stalled entries](bugs/stalled-shard-pins-log.md).

@@ -8,4 +8,4 @@
 
 **Test.** `LauncherTest.keepsTheExitCodeIfTheInstallationHasNoFreeSpace`.
 
-**Cost.** Client commands start more slowly; [benchmark-report.md](benchmark-report.md) has what the archive had saved.
+**Cost.** Client commands start more slowly; [benchmark-report.md](../benchmark-report.md) has what the archive had saved.

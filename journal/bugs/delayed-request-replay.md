@@ -6,7 +6,7 @@ By the code, and then in the simulator, a late drain undid its cancellation, and
 **Cause.** These requests are idempotent, but do not commute with later ones, and nothing ordered them.
 
 **Fix.** They are `Request.Guarded`: the leader serves one only with a nonce that it has chosen since the last change. Otherwise it replies with the nonce, and a caller that still waits repeats its request.
-The nonces start at a random value in each term, so no stored format changes. [Protocol](../docs/protocol.md#delayed-requests) lists the guards of the other requests.
+The nonces start at a random value in each term, so no stored format changes. [Protocol](../../docs/protocol.md#delayed-requests) lists the guards of the other requests.
 
 **Rejected.** Sequence numbers: any session may renew a pin, and a released pin would need a record for an unbounded time. The later of two expiries: `renew` may also shorten a pin.
 

@@ -6,7 +6,7 @@
 damage could stay on several nodes until they restarted.
 
 **Fix.** One flipped bit of any segment header is corrected with its checksum. The running log checks the spare's header and file each second, and
-replaces it. After a clean stop, the [end record](damaged-log-tail.md) proves that the spare was empty. Other damage between a crash and the next start
+replaces it. After a clean stop, the [end record](../damaged-log-tail.md) proves that the spare was empty. Other damage between a crash and the next start
 still counts as a loss, since the segment may have held batches.
 
 **Tests.** `LogDamageTest.losesNothingToAFlippedBitInAnySegmentHeader` and `losesNothingToADestroyedSpareSegmentAfterACheckOrAStop`.

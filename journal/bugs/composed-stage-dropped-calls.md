@@ -1,6 +1,6 @@
 # The fix of composed stages missed two cases
 
-**Found by** the independent tester of [that fix](composed-stage-timeouts.md), without a fault.
+**Found by** the independent tester of [that fix](../composed-stage-timeouts.md), without a fault.
 
 | How it showed | Cause | Fix |
 |---|---|---|

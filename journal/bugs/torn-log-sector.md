@@ -7,7 +7,7 @@ sector of that write. The log of the previous version failed it. It was not show
 header, and recovery wrote the last batch again in place. A power loss hits all nodes at once, so this could damage a majority.
 
 **Fix.** In segment format 2, the header and each batch start at a multiple of 4 KiB. The padding has no checksum, so its damage costs nothing.
-Recovery leaves the last batch alone if the [end record](damaged-log-tail.md) covers it, and otherwise replaces the segment with a synced copy.
+Recovery leaves the last batch alone if the [end record](../damaged-log-tail.md) covers it, and otherwise replaces the segment with a synced copy.
 Segments of format 1 are read as before, and never appended to.
 
 The correction of a flipped bit still writes in place. A power loss during that one write is damage that the end record or a later batch reveals.

@@ -8,7 +8,7 @@ The quorum of all voters needs no such entries, but it applied only after an ele
 **Fix.** The leader starts an election that needs all voters if a membership entry is uncommitted, every admitted majority includes the receiver of a snapshot, all voters answer, and a majority that may be current holds
 the term's first entry and its admissions. The heartbeat response now reports an install, which can outlast the term of its sender.
 
-No quorum is new. A leader may always give up its term, and steps 3 and 4 of [the argument](disk-identity.md#the-argument) do not depend on how many voters are admitted. The receiver still stores no entry, so a majority keeps its state.
+No quorum is new. A leader may always give up its term, and steps 3 and 4 of [the argument](../disk-identity.md#the-argument) do not depend on how many voters are admitted. The receiver still stores no entry, so a majority keeps its state.
 If that election fails, ordinary ones follow. A timeout on the uncommitted admission was rejected: it would depose a leader whose follower merely has a slow disk.
 
 **Tests.** `RestartDuringInstallTest` restarts the follower and the leader, rolls a disk back and clones one; these cases fail without the fix. A variant of `RandomFaultTest`, with installs of 100 to 1,200 ms

@@ -1,0 +1,105 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its figures, and the failures and wrong guesses. The files describe the code
+of their time; [the manual](../README.md#documentation) describes the present. [bugs/](bugs) has one file for each single bug.
+
+## Transactions
+
+- [Who picks the version, and what happens when the picker dies](who-picks-the-version.md)
+- [Reads without leases](reads-without-leases.md)
+- [Order between sessions](real-time-order.md)
+- [Rules for scans, counters and intents](scans-counters-intents.md)
+- [Hot keys](hot-keys.md)
+- [Intents without hints](tentative-intents.md)
+- [Answers that cannot become false](settling-requests.md)
+- [Retention by elapsed time](retention-by-elapsed-time.md)
+- [The layers of a shard](shard-layers.md)
+
+## Replication and failover
+
+- [The Raft core](raft-choice.md)
+- [Failure detection and slow leaders](failure-detection.md)
+- [The gain of each failover rule](failover-rules.md)
+- [Cheap transfers, and leaders that follow health](leadership-by-health.md)
+- [Leaders on one node could not serve a burst](gathered-leaders-overload.md)
+- [Restarting nodes within the latency limits](rolling-restart.md)
+- [Background traffic](background-traffic.md)
+- [No forced reconfiguration of a shard that lost its majority](lost-majority.md)
+
+## Formation and membership
+
+- [Cluster formation, placement and failure detection](cluster-formation.md)
+- [Forming a cluster only through `init`](init.md)
+- [Membership: moving replicas online](membership.md)
+- [How routers learn a new cluster map](map-refresh.md)
+- [More loops on an existing data directory](loop-count.md)
+
+## Disks and their faults
+
+- [Old, corrupt and full disks](old-disks.md)
+- [A member is a disk and a process](disk-identity.md)
+- [Liveness with admissions](admission-liveness.md)
+- [A machine that was restored with its memory kept its vote](memory-restore.md)
+- [A damaged log tail looked like a torn write](damaged-log-tail.md)
+- [Damaged replicas](damaged-replicas.md)
+- [Pins and disk space](pins-and-disk-space.md)
+
+## Storage
+
+- [Write-ahead log](write-ahead-log.md)
+- [Storage layout of the applied state](storage-layout.md)
+- [Scans over deleted rows and old versions](deleted-ranges.md)
+- [Large values beside small transactions](large-values.md)
+- [Write stalls in a bulk load](bulk-loads.md)
+- [One memory bound per node](memory-bound.md)
+
+## Clients and overload
+
+- [Admission control](overload.md)
+- [Admission in the nodes](node-admission.md)
+- [800 blocking sessions never recovered from a burst](burst-of-blocking-sessions.md)
+- [The cost of an almost idle blocking session](blocking-sessions.md)
+- [Two threads in one session, and a stack overflow inside the client](client-thread-confinement.md)
+- [A timeout after `thenCompose` read as a rollback](composed-stage-timeouts.md)
+- [One socket per pair of processes, and the proxy](multiplexing.md)
+- [Budgets for connections and shards](connection-budgets.md)
+- [The gateway: who retries a transaction](gateway.md)
+
+## Speed
+
+- [Roofline of a reservation](roofline.md)
+- [The baseline](baseline.md)
+- [150,000 reservations a second on 90 servers](full-scale.md)
+- [Pacing packets and syncs](pacing.md)
+- [Polling for requests between rounds](request-polling.md)
+- [The leader's memory, and proposal rounds](leader-memory-and-rounds.md)
+- [Cache misses on a shard's leader](leader-cache-misses.md)
+- [What every replica does for an entry](replica-path.md)
+- [Allocation and cache misses on the servers](server-allocation.md)
+- [The garbage collector of nodes](garbage-collector.md)
+- [Compilation at startup and after a failover](warm-up.md)
+- [The cost of the fixes after `54dd0cf3`](cost-of-correctness-fixes.md)
+
+## Operations
+
+- [Backup, restore, export and import](backup.md)
+- [Locking a cluster for a restore, and protecting rows from an import](restore-lock.md)
+- [Mutual TLS](tls.md)
+- [Certificate checks and the role `monitor`](certificate-checks.md)
+- [Observability](observability.md)
+- [Separating the product from the tools](product-and-tools.md)
+- [Library audit](library-audit.md)
+
+## Benchmarks and tests
+
+- [The load generator at scale](load-generator.md)
+- [The report page and single calls](benchmark-report.md)
+- [Peers: PostgreSQL and FoundationDB](peers.md)
+- [Runs on separate machines](runs-on-separate-machines.md)
+- [Simulator and history checker](simulation.md)
+- [Which check detects a missing rule](rule-removal.md)
+- [Fuzzing](fuzzing.md)
+- [Review of consensus, the log and the node runtime](safety-review.md)
+- [Review of the changed tests](review-of-changed-tests.md)
+- [Running the tests in parallel](test-parallelism.md)
+- [Repetitions of the tests with real threads, sockets or processes](test-repetitions.md)
