@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Writes files.tar.gz. Usage: write-fixture.sh PATH_OF_THE_LAUNCHER_OF_0.1.0
+# Writes files.tar.gz. Usage: [PORT=8290] write-fixture.sh PATH_OF_THE_LAUNCHER_OF_0.1.0
 set -euo pipefail
 
 launcher=$(readlink -f "$1")
+port=${PORT:-8290}
 source_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
 work_directory=$(mktemp -d)
 declare -A pids
@@ -12,10 +13,10 @@ cd "$work_directory/files"
 for number in 1 2 3 4; do echo "127.0.0.$number node$number.loopback.test"; done >../hosts
 export JAVA_TOOL_OPTIONS=-Djdk.net.hosts.file=$work_directory/hosts
 cp "$source_directory/WriteFixture.java.txt" ../WriteFixture.java
-initial_nodes=node1.loopback.test:8290,node2.loopback.test:8290,node3.loopback.test:8290
+initial_nodes=node1.loopback.test:$port,node2.loopback.test:$port,node3.loopback.test:$port
 
 start_node() {
-  "$launcher" server --data-directory "node$1" --listen "node$1.loopback.test:8290" --loops 1 --memory-mib 1024 \
+  "$launcher" server --data-directory "node$1" --listen "node$1.loopback.test:$port" --loops 1 --memory-mib 1024 \
     --http-listen off --warmup-seconds 0 "${@:2}" >"../node$1.log" 2>&1 &
   pids[$1]=$!
 }

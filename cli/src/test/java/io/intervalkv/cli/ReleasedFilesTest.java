@@ -58,7 +58,7 @@ import org.junit.jupiter.params.provider.CsvSource;
   "state-format-4,2290,1",
   "node-format-3,2290,1",
   "node-format-4,2290,1",
-  "node-format-5,2290,1"
+  "release-678d0f45,14290,1"
 })
 class ReleasedFilesTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
