@@ -1,5 +1,8 @@
 package io.intervalkv.cli;
 
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,6 +65,13 @@ class ProxyTlsTest {
           if (role == AccessRole.MONITOR) {
             assertThatThrownBy(() -> writeValue(database))
                 .hasMessageContaining("has the role monitor");
+            Transaction blindWrite = database.beginTransaction();
+            blindWrite.put(Key.of("a"), new byte[1]);
+            assertThat(blindWrite.commit())
+                .isInstanceOfSatisfying(
+                    CommitResult.Aborted.class,
+                    aborted ->
+                        assertThat(aborted.reason()).isEqualTo(AbortReason.PERMISSION_DENIED));
           } else {
             assertClientRole(database);
           }

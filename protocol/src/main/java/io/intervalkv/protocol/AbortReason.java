@@ -36,5 +36,7 @@ public enum AbortReason {
   /** The queue for a key's intent is too long for the timeout. The client does not retry. */
   KEY_OVERLOADED,
   /** A restore has locked the cluster. The client does not retry. */
-  RESTORE_IN_PROGRESS
+  RESTORE_IN_PROGRESS,
+  /** The role of the session's certificate may not write. The client does not retry. */
+  PERMISSION_DENIED
 }

@@ -1,5 +1,6 @@
 package io.intervalkv.transport;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.util.function.Consumer;
 
@@ -13,4 +14,12 @@ public interface Connector {
    * later task of the loop. Does not call it if that is unknown.
    */
   default void resolveHost(NodeAddress address, Consumer<String> handler) {}
+
+  /**
+   * Returns the role of the certificate that all connections present, which never changes. Without
+   * TLS, a connection may send everything.
+   */
+  default AccessRole getRole() {
+    return AccessRole.NODE;
+  }
 }

@@ -30,7 +30,6 @@ final class Commits {
    * @return false, without any output, if {@code body} wrote nothing
    */
   static boolean commitWrites(ClientOptions options, Consumer<Transaction> body) {
-    checkRole(options);
     Database database = options.connect();
     CompletableFuture<Boolean> reportEnd = new CompletableFuture<>();
     // After a signal, closing the session ends the call with its outcome, or with its id.
@@ -45,17 +44,6 @@ final class Commits {
     } finally {
       reportEnd.complete(true);
       runWithoutFailure(database::close);
-    }
-  }
-
-  /** The shards would also refuse the outcome query of the refused commit. */
-  private static void checkRole(ClientOptions options) {
-    TlsDirectory tls =
-        TlsDirectory.openIfPresent(ConnectString.parse(options.getConnectString()).tlsDirectory());
-    if (tls != null && !tls.hasRole(AccessRole.CLIENT)) {
-      throw new DatabaseException(
-          "permission denied: a write requires the role client, but the certificate has the role "
-              + tls.loadCredentials().getIdentity().role());
     }
   }
 

@@ -1,5 +1,12 @@
 package io.intervalkv.cli.monitoring;
 
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Transaction;
 import static io.intervalkv.cli.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -74,6 +81,33 @@ class MonitorRoleTest {
   void reportsARefusedWriteAsAFailureAndNotAsAnUnknownOutcome() {
     Commands.runClient(getConnectString(cluster, AccessRole.MONITOR), "put", "a", "1")
         .assertError(ExitCode.FAILURE, "requires the role client");
+  }
+
+  @Test
+  void abortsAWriteOfTheRoleMonitorWithoutARetry() {
+    String denial = "a write requires the role client, but the certificate has the role monitor";
+    try (Database monitor = Database.connect(getConnectString(cluster, AccessRole.MONITOR))) {
+      Transaction transaction = monitor.beginTransaction();
+      transaction.put(Key.of("bin"), new byte[1 << 20]);
+      assertThat(transaction.commit())
+          .isEqualTo(
+              new CommitResult.Aborted(
+                  AbortReason.PERMISSION_DENIED, null, "permission denied: " + denial));
+
+      AtomicInteger attemptCount = new AtomicInteger();
+      Function<Transaction, CompletionStage<Integer>> body =
+          attempt -> {
+            attempt.put(Key.of("bin"), new byte[1]);
+            return CompletableFuture.completedFuture(attemptCount.incrementAndGet());
+          };
+      assertThatThrownBy(() -> monitor.runTransaction(body::apply))
+          .isExactlyInstanceOf(DatabaseException.class)
+          .hasMessageEndingWith(denial);
+      assertThatThrownBy(monitor.runTransactionAsync(body)::join)
+          .hasCauseExactlyInstanceOf(DatabaseException.class)
+          .hasMessageEndingWith(denial);
+      assertThat(attemptCount).hasValue(2);
+    }
   }
 
   @Test

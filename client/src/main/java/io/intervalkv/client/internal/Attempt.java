@@ -1,5 +1,7 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.ScanPage;
@@ -400,7 +402,16 @@ final class Attempt implements Transaction {
   void startCommit(Consumer<CommitResult> resultHandler) {
     cancelCalls();
     long deadlineNanos = context.getDeadlineNanos();
-    if (inheritedVersion > reader.getReadVersion() && accesses.hasWrites()) {
+    if (accesses.hasWrites() && !session.getRole().includesRole(AccessRole.CLIENT)) {
+      // A shard's denial of a prepare request is no vote, and it also denies the outcome query.
+      admission.finishCommit();
+      intents.endClaims();
+      resultHandler.accept(
+          new CommitResult.Aborted(
+              AbortReason.PERMISSION_DENIED,
+              null,
+              session.getRole().describeDenial("a write", AccessRole.CLIENT)));
+    } else if (inheritedVersion > reader.getReadVersion() && accesses.hasWrites()) {
       applyInheritedVersion(deadlineNanos, () -> renewServerTime(deadlineNanos, resultHandler));
     } else {
       renewServerTime(deadlineNanos, resultHandler);

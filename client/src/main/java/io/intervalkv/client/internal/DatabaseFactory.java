@@ -56,7 +56,7 @@ public final class DatabaseFactory {
   /** Must be called on {@code loop}. */
   private static LoopAccess createWatchedAccess(NettyEventLoop loop) {
     return new LoopAccess(
-        /* allowsBlockingCalls= */ true,
+        /* allowsBlockingCalls= */ true, loop.getRole(),
         createCounterSource(loop),
         loop::close,
         new FutureRuntime(
@@ -81,7 +81,7 @@ public final class DatabaseFactory {
             (result, gate) -> {});
     LoopAccess access =
         new LoopAccess(
-            /* allowsBlockingCalls= */ false, createCounterSource(connector), () -> {}, runtime);
+            /* allowsBlockingCalls= */ false, connector.getRole(), createCounterSource(connector), () -> {}, runtime);
     ErrorReportingLoop reportingLoop =
         new ErrorReportingLoop(loop, connector, error -> closeAfterError(database, error));
     openSession(

@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
@@ -78,6 +79,11 @@ record ErrorReportingLoop(EventLoop loop, Connector connector, Consumer<Throwabl
   @Override
   public void resolveHost(NodeAddress address, Consumer<String> handler) {
     connector.resolveHost(address, ipAddress -> runTask(() -> handler.accept(ipAddress)));
+  }
+
+  @Override
+  public AccessRole getRole() {
+    return connector.getRole();
   }
 
   private void runTask(Runnable task) {

@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.client.ClusterMismatchException;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
@@ -103,6 +104,10 @@ final class Session {
   <T extends @Nullable Object> T awaitCall(CompletableFuture<T> result) {
     watchCall(result, null);
     return Futures.awaitResult(result);
+  }
+
+  AccessRole getRole() {
+    return access.role();
   }
 
   ShardRouter getRouter() {

@@ -80,7 +80,7 @@ class BlockingTimeoutTest {
     Thread loopThread = Thread.currentThread();
     LoopAccess access =
         new LoopAccess(
-            /* allowsBlockingCalls= */ true,
+            /* allowsBlockingCalls= */ true, cluster.getRole(),
             () -> new NetworkCounters(0, 0),
             () -> {},
             new FutureRuntime(

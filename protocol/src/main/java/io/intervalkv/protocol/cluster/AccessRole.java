@@ -20,6 +20,12 @@ public enum AccessRole {
     return compareTo(other) >= 0;
   }
 
+  /** Describes why this role may not perform {@code operation}, such as "a write". */
+  public String describeDenial(String operation, AccessRole requiredRole) {
+    return "permission denied: %s requires the role %s, but the certificate has the role %s"
+        .formatted(operation, requiredRole, this);
+  }
+
   /** Returns the role whose {@link #toString} is {@code name}, or null. */
   public static @Nullable AccessRole findRole(String name) {
     for (AccessRole role : values()) {

@@ -29,7 +29,7 @@ public final class AccessPolicy {
               ? "init"
               : "a connection between nodes";
       throw new ConnectionRefusedException(
-          describeDenial(operation, requiredRole, connection.getOrigin().role()));
+          connection.getOrigin().role().describeDenial(operation, requiredRole));
     }
   }
 
@@ -66,8 +66,4 @@ public final class AccessPolicy {
     };
   }
 
-  static String describeDenial(String operation, AccessRole requiredRole, AccessRole actualRole) {
-    return "permission denied: %s requires the role %s, but the certificate has the role %s"
-        .formatted(operation, requiredRole, actualRole);
-  }
 }

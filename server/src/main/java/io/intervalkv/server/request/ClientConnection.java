@@ -82,7 +82,7 @@ final class ClientConnection implements ConnectionListener {
 
   private void denyRequest(RequestFrame frame, AccessRole requiredRole, AccessRole role) {
     String reason =
-        AccessPolicy.describeDenial(frame.request().getClass().getSimpleName(), requiredRole, role);
+        role.describeDenial(frame.request().getClass().getSimpleName(), requiredRole);
     if (!frame.request().hasReply()) {
       // Closes the connection, which is the only way to tell the sender.
       throw new MalformedDataException(reason);

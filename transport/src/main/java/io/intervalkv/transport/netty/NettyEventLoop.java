@@ -1,5 +1,6 @@
 package io.intervalkv.transport.netty;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.IterationPacer;
@@ -159,6 +160,11 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
             this, address, isAdministrative ? handshake.toAdministrative() : handshake);
     connection.startConnecting(listener);
     return connection;
+  }
+
+  @Override
+  public AccessRole getRole() {
+    return tlsHandshaker == null ? Connector.super.getRole() : tlsHandshaker.getRole();
   }
 
   @Override

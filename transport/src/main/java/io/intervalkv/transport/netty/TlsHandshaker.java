@@ -1,5 +1,6 @@
 package io.intervalkv.transport.netty;
 
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.transport.tls.TlsCredentials;
 import io.intervalkv.transport.tls.TlsDirectory;
 import io.intervalkv.transport.tls.TlsIdentity;
@@ -45,6 +46,10 @@ final class TlsHandshaker {
     this.ioLoop =
         new DrainingIoLoop(threadName, /* isDaemon= */ true, Sockets.createIoHandlerFactory());
     this.queue = new HandshakeQueue(ioLoop);
+  }
+
+  AccessRole getRole() {
+    return directory.getRole();
   }
 
   /** Runs {@code handler} on this thread for the unregistered {@code channel}. */

@@ -48,6 +48,11 @@ public final class TlsDirectory {
     return path;
   }
 
+  /** Returns the role of the certificate. A reload that would change it is refused. */
+  public AccessRole getRole() {
+    return role;
+  }
+
   public boolean hasRole(AccessRole requiredRole) {
     return role.includesRole(requiredRole);
   }
