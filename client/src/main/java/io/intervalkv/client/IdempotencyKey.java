@@ -11,6 +11,7 @@ public final class IdempotencyKey {
 
   private final Key rowKey;
   private final byte[] fingerprint;
+  private final boolean ownsUnscopedName;
 
   /**
    * @param scope names the application and the operation, such as {@code billing.charge}; 1 to 64
@@ -38,6 +39,27 @@ public final class IdempotencyKey {
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException("the Java platform must provide SHA-256", exception);
     }
+    this.ownsUnscopedName = false;
+  }
+
+  private IdempotencyKey(Key rowKey, byte[] fingerprint, boolean ownsUnscopedName) {
+    this.rowKey = rowKey;
+    this.fingerprint = fingerprint;
+    this.ownsUnscopedName = ownsUnscopedName;
+  }
+
+  /**
+   * Declares that a result that release 0.1.0 stored under this name belongs to this scope, so that
+   * a repetition returns it. That release stored no scope, so only the application can know this.
+   * Declare it for each operation that used idempotency keys with 0.1.0, and for no other.
+   */
+  public IdempotencyKey withUnscopedName() {
+    return new IdempotencyKey(rowKey, fingerprint, /* ownsUnscopedName= */ true);
+  }
+
+  /** See {@link #withUnscopedName}. */
+  public boolean ownsUnscopedName() {
+    return ownsUnscopedName;
   }
 
   /** Returns the key of the row that stores the fingerprint and the result. */

@@ -40,8 +40,11 @@ public record TransactionOptions(
 
   /** See {@link IdempotencyKey#IdempotencyKey(String, String, byte[])} for the parameters. */
   public TransactionOptions withIdempotencyKey(String scope, String name, byte[] request) {
-    return new TransactionOptions(
-        timeout, sessionToken, new IdempotencyKey(scope, name, request), readSizeListener, tag);
+    return withIdempotencyKey(new IdempotencyKey(scope, name, request));
+  }
+
+  public TransactionOptions withIdempotencyKey(IdempotencyKey newKey) {
+    return new TransactionOptions(timeout, sessionToken, newKey, readSizeListener, tag);
   }
 
   /**

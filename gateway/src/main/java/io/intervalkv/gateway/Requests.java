@@ -1,5 +1,6 @@
 package io.intervalkv.gateway;
 
+import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.Transaction;
@@ -60,10 +61,10 @@ final class Requests {
 
   private static TransactionOptions addIdempotencyKey(
       TransactionOptions options, io.intervalkv.gateway.v1.TransactionOptions message) {
-    return options.withIdempotencyKey(
-        message.getIdempotencyKey().getScope(),
-        message.getIdempotencyKey().getName(),
-        message.getIdempotencyKey().getRequest().toByteArray());
+    var fields = message.getIdempotencyKey();
+    IdempotencyKey key =
+        new IdempotencyKey(fields.getScope(), fields.getName(), fields.getRequest().toByteArray());
+    return options.withIdempotencyKey(fields.getOwnsUnscopedName() ? key.withUnscopedName() : key);
   }
 
   static List<Key> decodeKeys(List<io.intervalkv.gateway.v1.Key> messages) {

@@ -1,5 +1,9 @@
 package io.intervalkv.gateway;
 
+import java.util.HexFormat;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.client.Value;
+import io.intervalkv.client.Database;
 import static io.intervalkv.gateway.TestGateway.createCommit;
 import static io.intervalkv.gateway.TestGateway.createPut;
 import static io.intervalkv.gateway.TestGateway.createWrite;
@@ -123,6 +127,31 @@ class GatewayIdempotencyTest {
       assertThat(response.getCommitted().getVersion()).isPositive();
       assertThat(response.getCommitted().getReplayed()).isFalse();
     }
+  }
+
+  @Test
+  void replaysAnUnscopedResultOnlyInTheScopeThatOwnsItsName() throws Exception {
+    // The row of release 0.1.0: its type, the digest of an empty request, and the result "bin 17".
+    byte[] row =
+        HexFormat.of()
+            .parseHex(
+                "01e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b85562696e203137");
+    try (Database database = CLUSTER.connect()) {
+      database.runTransaction(
+          transaction -> {
+            transaction.restoreRow(
+                Key.of("unscoped").withNamespace(Key.IDEMPOTENCY_NAMESPACE), new Value.Bytes(row));
+            return true;
+          });
+    }
+    TransactionOptions.Builder options = createOptions("booking", "unscoped");
+    assertUnknownOutcome(
+        gateway.sendRequest(createCommit().setOptions(options)), "owns_unscoped_name");
+
+    options.setIdempotencyKey(options.getIdempotencyKey().toBuilder().setOwnsUnscopedName(true));
+    Committed replay = gateway.sendRequest(createCommit().setOptions(options)).getCommitted();
+    assertThat(replay.getReplayed()).isTrue();
+    assertThat(replay.getResult().toStringUtf8()).isEqualTo("bin 17");
   }
 
   private static TestGateway.Stream beginStream(TestGateway target, String name) throws Exception {

@@ -1,5 +1,6 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.client.IdempotencyKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -205,7 +206,23 @@ class IdempotencyTest extends ScriptedClusterFixture {
 
     assertThatThrownBy(() -> commitResult(createOptions("billing", "other"), "invoice"))
         .hasCauseInstanceOf(IdempotencyMismatchException.class);
-    assertThat(commitResult(createOptions("billing", REQUEST), "invoice")).isEqualTo("bin 17");
+  }
+
+  @Test
+  void neitherReplaysNorRepeatsAnUnscopedRequestInAScopeThatDoesNotOwnIt() {
+    writeUnscopedRow(UNSCOPED_VALUE_HEX);
+
+    assertThatThrownBy(() -> commitResult(createOptions("billing", REQUEST), "invoice"))
+        .cause()
+        .isInstanceOf(UnsettledRequestException.class)
+        .hasMessageContainingAll("0.1.0", "withUnscopedName");
+    // A commit or a result row of the refused call would be replayed instead.
+    assertThat(commitResult(createOwnerOptions("billing"), "invoice")).isEqualTo("bin 17");
+  }
+
+  private static TransactionOptions createOwnerOptions(String scope) {
+    return TransactionOptions.DEFAULT.withIdempotencyKey(
+        new IdempotencyKey(scope, NAME, REQUEST.getBytes(UTF_8)).withUnscopedName());
   }
 
   @Test
@@ -221,7 +238,7 @@ class IdempotencyTest extends ScriptedClusterFixture {
               }
             });
 
-    assertThat(commitResult(OPTIONS, "bin 18")).isEqualTo("bin 17");
+    assertThat(commitResult(createOwnerOptions("booking"), "bin 18")).isEqualTo("bin 17");
     assertThat(reads).hasSize(1);
   }
 

@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.IdempotencyMismatchException;
@@ -27,8 +28,12 @@ final class IdempotencyRows {
   private final List<Key> keys;
   private final byte[] scopedHeader;
   private final byte[] unscopedHeader;
+  private final boolean ownsUnscopedName;
+  private final long clusterId;
 
-  IdempotencyRows(IdempotencyKey key) {
+  IdempotencyRows(IdempotencyKey key, long clusterId) {
+    this.ownsUnscopedName = key.ownsUnscopedName();
+    this.clusterId = clusterId;
     byte[] fingerprint = key.getFingerprint();
     this.keys = List.of(key.getRowKey(), key.getRowKey().withSort(new byte[0]));
     this.scopedHeader =
@@ -62,15 +67,28 @@ final class IdempotencyRows {
    * Returns the encoded result in a row from {@link #findResultRow}.
    *
    * @throws IdempotencyMismatchException if the row has another fingerprint
+   * @throws UnsettledRequestException if the row is unscoped, and may belong to another operation
    */
   byte[] extractResult(VersionedValue row) {
-    byte[] header = row.key().equals(keys.get(0)) ? scopedHeader : unscopedHeader;
+    boolean isScoped = row.key().equals(keys.get(0));
+    byte[] header = isScoped ? scopedHeader : unscopedHeader;
     byte[] bytes = row.value().orElseThrow();
     if (bytes.length < header.length || bytes[0] != header[0]) {
       throw new DatabaseException("the row " + row.key() + " does not have type " + header[0]);
     }
     if (!hasPrefix(bytes, header)) {
       throw new IdempotencyMismatchException(row.key(), row.writeVersion());
+    }
+    if (!isScoped && !ownsUnscopedName) {
+      // If the row is of this scope, the request has committed, so the call may not deny that.
+      throw new UnsettledRequestException(
+          clusterId,
+          new DatabaseException(
+              ("release 0.1.0 committed a request with the name and bytes of idempotency key %s at"
+                      + " version %d, and stored no scope. If this operation sent it, declare that"
+                      + " with IdempotencyKey.withUnscopedName (in the gateway: owns_unscoped_name);"
+                      + " otherwise use another name")
+                  .formatted(keys.get(0), row.writeVersion())));
     }
     return Arrays.copyOfRange(bytes, header.length, bytes.length);
   }

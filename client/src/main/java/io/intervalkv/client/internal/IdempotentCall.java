@@ -62,7 +62,7 @@ final class IdempotentCall<T extends @Nullable Object> {
       Object body) {
     this.session = session;
     this.options = options;
-    this.rows = new IdempotencyRows(key);
+    this.rows = new IdempotencyRows(key, session.getClusterId());
     this.codec = Objects.requireNonNull(codec, "codec");
     this.runner = new TransactionRunner<>(session, options);
     this.gate = new CommitGate(session.getClusterId(), runner.getCommitGate());
