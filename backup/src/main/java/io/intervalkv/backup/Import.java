@@ -122,19 +122,8 @@ public final class Import {
       BiConsumer<ReadView, Batch> batchCheck,
       TransferSettings settings)
       throws IOException, InterruptedException {
-    Throttle throttle = Throttle.createForReads(database, settings);
-    ImportBatchRunner.BatchHandler handler =
-        batch -> {
-          throttle.waitForBatch(
-              batch.rows().size(),
-              batch.rows().stream().mapToLong(row -> row.key().getSizeBytes()).sum());
-          ReadMeter meter = new ReadMeter(batch);
-          try {
-            meter.runTransaction(database, settings, view -> batchCheck.accept(view, batch));
-          } finally {
-            throttle.reserveBatch(0, meter.getByteCount(), System.nanoTime());
-          }
-        };
+    RowComparison comparison = new RowComparison(database, settings);
+    ImportBatchRunner.BatchHandler handler = batch -> comparison.checkBatch(batch, batchCheck);
     visitBatches("comparison", input, new long[ImportBatcher.SEQUENCE_COUNT], handler, settings);
   }
 

@@ -45,7 +45,7 @@ final class ImportWriter {
 
   /** Throws if {@code batch} would change a row of {@code view}. Precedes the first write. */
   static void checkBatch(ReadView view, Batch batch) {
-    List<VersionedValue> rows = findDifferentRows(view, collectValues(batch));
+    List<VersionedValue> rows = findDifferentRows(view, batch.collectValues());
     if (!rows.isEmpty()) {
       throw createConflict(rows.getFirst().key(), "nothing was written; repeat the import with");
     }
@@ -55,18 +55,13 @@ final class ImportWriter {
    * Throws if a key of {@code batch} is absent, or has a value that {@code policy} does not keep.
    */
   static void checkImportedBatch(ReadView view, Batch batch, ExistingRowPolicy policy) {
-    Map<Key, Value> values = collectValues(batch);
-    for (VersionedValue row : view.getAllVersioned(List.copyOf(values.keySet()))) {
-      Value value = row.typedValue();
-      if (value == null
-          || (policy != ExistingRowPolicy.SKIP && !value.equals(values.get(row.key())))) {
-        throw new ConflictException(
-            "the cluster has no incomplete import of this content, and nothing was written; an earlier one is complete, but the key %s %s; to import the file again, omit --resume"
-                .formatted(
-                    PrintableText.abbreviateKey(row.key()),
-                    value == null ? "is absent" : "has another value than in the file"));
-      }
-    }
+    RowComparison.findDifference(view, batch, policy == ExistingRowPolicy.SKIP)
+        .ifPresent(
+            difference -> {
+              throw new ConflictException(
+                  "the cluster has no incomplete import of this content, and nothing was written; an earlier one is complete, but %s; to import the file again, omit --resume"
+                      .formatted(difference));
+            });
   }
 
   /**
@@ -108,7 +103,7 @@ final class ImportWriter {
     if (previousList.typedValue() != null) {
       transaction.restoreRow(createArchiveKey(batch, previousList), previousList.typedValue());
     }
-    Map<Key, Value> values = collectValues(batch);
+    Map<Key, Value> values = batch.collectValues();
     if (policy != ExistingRowPolicy.OVERWRITE) {
       for (Key key : findForeignKeys(transaction, batch, findDifferentRows(transaction, values))) {
         if (policy == ExistingRowPolicy.REFUSE) {
@@ -119,13 +114,6 @@ final class ImportWriter {
     }
     values.forEach(transaction::restoreRow);
     transaction.restoreRow(listKey, encodeKeyList(values.keySet()));
-  }
-
-  /** The last line of a key wins. */
-  private static Map<Key, Value> collectValues(Batch batch) {
-    Map<Key, Value> values = new LinkedHashMap<>();
-    batch.rows().forEach(row -> values.put(row.key(), row.value()));
-    return values;
   }
 
   /** Returns the rows that differ from {@code values}, and removes the equal ones from that map. */

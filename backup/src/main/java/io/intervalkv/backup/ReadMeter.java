@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Counts and limits the bytes that the transactions of one batch of an import read. The file does
+ * Counts and limits the bytes that the transactions of one batch read. The input does
  * not reveal them, because the cluster's values can have any size. Thread-safe.
  */
 final class ReadMeter {

@@ -1,5 +1,6 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.client.ReadView;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.RestoreInProgressException;
@@ -38,14 +39,16 @@ public final class Restore {
             Retries.awaitWithRetries(
                 settings, () -> run.beginWriting(backupId, path, isResumeAllowed));
         BatchWriter writer = createWriter(database, settings, record);
-        if (record.phase() == Phase.COMPLETE) {
-          requireAnyRestoredRow(database, reader, settings);
-          settings.log().accept("the restore was already complete, so nothing was written");
-        } else {
+        boolean wasComplete = record.phase() == Phase.COMPLETE;
+        if (!wasComplete) {
           writeBlocks(reader, writer);
           Retries.awaitWithRetries(settings, run::unlockCluster);
         }
         writer.deleteProgress();
+        if (wasComplete) {
+          requireRestoredRows(new RowComparison(database, settings), reader);
+          settings.log().accept("the restore was already complete, so nothing was written");
+        }
         deleteJobRow(database, settings);
       } catch (IOException | DatabaseException exception) {
         throw TransferException.createInterruption("restore", exception);
@@ -79,56 +82,41 @@ public final class Restore {
   }
 
   /**
-   * Throws if the backup has rows of applications, and all their keys are absent. A second restore
-   * may then have died before its lock, which leaves the completion of the first one recorded.
+   * Throws unless each row of an application has the backup's value. The recorded completion may be
+   * that of an earlier restore, because a run that dies before its lock leaves no record. Rows in
+   * reserved namespaces expire, so they are not compared.
    */
-  private static void requireAnyRestoredRow(
-      Database database, BackupReader reader, TransferSettings settings)
+  private static void requireRestoredRows(RowComparison comparison, BackupReader reader)
       throws IOException, InterruptedException {
-    Throttle throttle = Throttle.createForReads(database, settings);
-    AtomicBoolean hasApplicationRows = new AtomicBoolean();
-    AtomicBoolean isRowPresent = new AtomicBoolean();
     reader.visitVerifiedBlocks(
         "comparison",
         new long[reader.getManifest().files().size()],
         (fileIndex, offset, block) -> {
           List<Row> rows =
               block.rows().stream().filter(row -> !row.key().isInReservedNamespace()).toList();
-          if (rows.isEmpty() || isRowPresent.get()) {
-            return;
-          }
-          hasApplicationRows.set(true);
-          throttle.waitForBatch(
-              rows.size(), rows.stream().mapToLong(row -> row.key().getSizeBytes()).sum());
-          if (hasAnyKey(
-              database, new Batch(fileIndex, offset, block.endOffset(), rows), settings)) {
-            isRowPresent.set(true);
-          }
+          requireRestoredBatch(comparison, new Batch(fileIndex, offset, block.endOffset(), rows));
         });
-    if (hasApplicationRows.get() && !isRowPresent.get()) {
-      throw new TransferException(
-          "the cluster has no incomplete restore, and nothing was written; an earlier restore of this backup is complete, but all its rows were deleted; to restore it again, omit --resume");
+  }
+
+  private static void requireRestoredBatch(RowComparison comparison, Batch batch)
+      throws InterruptedException {
+    try {
+      comparison.checkBatch(batch, Restore::checkRestoredRows);
+    } catch (ReadMeter.ReadLimitException _) {
+      List<Row> rows = batch.rows();
+      requireRestoredBatch(comparison, batch.withRows(rows.subList(0, rows.size() / 2)));
+      requireRestoredBatch(comparison, batch.withRows(rows.subList(rows.size() / 2, rows.size())));
     }
   }
 
-  private static boolean hasAnyKey(Database database, Batch batch, TransferSettings settings)
-      throws InterruptedException {
-    List<Key> keys = batch.rows().stream().map(Row::key).toList();
-    AtomicBoolean isPresent = new AtomicBoolean();
-    try {
-      new ReadMeter(batch)
-          .runTransaction(
-              database,
-              settings,
-              view ->
-                  isPresent.set(
-                      view.getAllVersioned(keys).stream()
-                          .anyMatch(row -> row.typedValue() != null)));
-      return isPresent.get();
-    } catch (ReadMeter.ReadLimitException _) {
-      // Only existing values can exceed the limit.
-      return true;
-    }
+  private static void checkRestoredRows(ReadView view, Batch batch) {
+    RowComparison.findDifference(view, batch, /* allowsOtherValues= */ false)
+        .ifPresent(
+            difference -> {
+              throw new TransferException(
+                  "the cluster has no incomplete restore, and nothing was written; an earlier restore of this backup is complete, but %s; to restore it again, omit --resume, and use an empty cluster"
+                      .formatted(difference));
+            });
   }
 
   /** A shard refuses a restore only if another run owns its lock, or has removed it. */

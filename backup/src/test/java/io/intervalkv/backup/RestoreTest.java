@@ -79,7 +79,7 @@ class RestoreTest extends ClusterFixture {
   @Test
   void writesNothingAfterCompletionThroughAnotherPath() throws Exception {
     restoreBackup(backup, STARTING);
-    deleteRow(Key.of("row1"));
+    writeCounters(database, Map.of(Key.of("later booking"), 1L));
     Map<Key, Long> versions = readVersions(database);
 
     restoreBackup(Files.createSymbolicLink(directory.resolve("link"), backup), RESUMING);
@@ -87,6 +87,41 @@ class RestoreTest extends ClusterFixture {
         .hasMessageContaining("no incomplete restore");
 
     assertThat(readVersions(database)).isEqualTo(versions);
+  }
+
+  @Test
+  void reportsNoEarlierRestoreIfOneRowDiffersFromTheBackup() throws Exception {
+    restoreBackup(backup, STARTING);
+
+    writeCounters(database, Map.of(Key.of("row2999"), -1L));
+    assertThatThrownBy(() -> restoreBackup(backup, RESUMING))
+        .isInstanceOf(TransferException.class)
+        .hasMessageContainingAll("row2999", "has another value", "omit --resume");
+    deleteRow(Key.of("row2999"));
+    assertThatThrownBy(() -> restoreBackup(backup, RESUMING))
+        .hasMessageContainingAll("row2999", "is absent", "omit --resume");
+
+    writeCounters(database, Map.of(Key.of("row2999"), 2999L));
+    assertThat(restoreBackup(backup, RESUMING).rowCount()).isEqualTo(ROWS.size());
+  }
+
+  @Test
+  void namesADifferenceAmongValuesThatExceedTheReadLimit() throws Exception {
+    List<Key> keys = LongStream.range(0, 12).mapToObj(index -> Key.of("bin", "" + index)).toList();
+    writeCounters(database, keys.stream().collect(Collectors.toMap(key -> key, _ -> 1L)));
+    Backup.createBackup(database, directory, TIMEOUT, STARTING);
+    keys.forEach(this::deleteRow);
+    restoreBackup(directory, STARTING);
+    for (Key key : keys) {
+      database.runTransaction(
+          transaction -> {
+            transaction.put(key, new byte[1 << 20]);
+            return true;
+          });
+    }
+
+    assertThatThrownBy(() -> restoreBackup(directory, RESUMING))
+        .hasMessageContaining("has another value");
   }
 
   @Test

@@ -1,0 +1,62 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.ReadView;
+import io.intervalkv.client.Value;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.PrintableText;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/** Compares the rows of an input with the cluster, within the rate limits of reads. Thread-safe. */
+final class RowComparison {
+  private final Database database;
+  private final TransferSettings settings;
+  private final Throttle throttle;
+
+  RowComparison(Database database, TransferSettings settings) {
+    this.database = database;
+    this.settings = settings;
+    this.throttle = Throttle.createForReads(database, settings);
+  }
+
+  /**
+   * Runs {@code batchCheck}, which reads the keys of {@code batch}, in a transaction.
+   *
+   * @throws ReadMeter.ReadLimitException if the caller has to split {@code batch}
+   */
+  void checkBatch(Batch batch, BiConsumer<ReadView, Batch> batchCheck) throws InterruptedException {
+    throttle.waitForBatch(
+        batch.rows().size(),
+        batch.rows().stream().mapToLong(row -> row.key().getSizeBytes()).sum());
+    ReadMeter meter = new ReadMeter(batch);
+    try {
+      meter.runTransaction(database, settings, view -> batchCheck.accept(view, batch));
+    } finally {
+      throttle.reserveBatch(0, meter.getByteCount(), System.nanoTime());
+    }
+  }
+
+  /**
+   * Describes a key of {@code batch} that is absent from {@code view}, or has another value there.
+   *
+   * @param allowsOtherValues whether only an absent key is a difference
+   */
+  static Optional<String> findDifference(ReadView view, Batch batch, boolean allowsOtherValues) {
+    Map<Key, Value> values = batch.collectValues();
+    for (VersionedValue row : view.getAllVersioned(List.copyOf(values.keySet()))) {
+      Value value = row.typedValue();
+      if (value == null || !(allowsOtherValues || value.equals(values.get(row.key())))) {
+        return Optional.of(
+            "the key %s %s"
+                .formatted(
+                    PrintableText.abbreviateKey(row.key()),
+                    value == null ? "is absent" : "has another value"));
+      }
+    }
+    return Optional.empty();
+  }
+}
