@@ -3,8 +3,8 @@ package io.intervalkv.backup;
 import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 
 /** The rows that move one sequence of an input from the position {@code start} to {@code end}. */
 record Batch(int sequenceIndex, long start, long end, List<Row> rows) {

@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Counts and limits the bytes that the transactions of one batch read. The input does
- * not reveal them, because the cluster's values can have any size. Thread-safe.
+ * Counts and limits the bytes that the transactions of one batch read. The input does not reveal
+ * them, because the cluster's values can have any size. Thread-safe.
  */
 final class ReadMeter {
   private static final long MAX_READ_BYTES = 8 << 20;

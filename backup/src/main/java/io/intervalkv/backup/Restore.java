@@ -1,19 +1,17 @@
 package io.intervalkv.backup;
 
-import io.intervalkv.client.ReadView;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.ReadView;
 import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
-import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Gives an empty cluster with any shard count the state of a backup. Meanwhile its nodes serve only

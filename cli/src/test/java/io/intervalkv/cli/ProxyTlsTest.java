@@ -1,16 +1,16 @@
 package io.intervalkv.cli;
 
-import io.intervalkv.protocol.AbortReason;
-import io.intervalkv.client.CommitResult;
-import io.intervalkv.client.Transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.certificates.CertificateAuthority;
 import io.intervalkv.certificates.CertificateRequest;
 import io.intervalkv.client.AuthenticationException;
+import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.Transaction;
 import io.intervalkv.localcluster.LoopbackPorts;
+import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;

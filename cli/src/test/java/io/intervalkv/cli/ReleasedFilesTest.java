@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.ScanQuery;
@@ -207,12 +208,14 @@ class ReleasedFilesTest {
     }
   }
 
-  private static void verifyIdempotencyRows(Database database) {
+  private void verifyIdempotencyRows(Database database) {
     for (String phase : PHASES) {
+      IdempotencyKey key =
+          new IdempotencyKey("booking", phase + "/order", "request".getBytes(UTF_8));
       String result =
           database.runTransaction(
               TransactionOptions.DEFAULT.withIdempotencyKey(
-                  "booking", phase + "/order", "request".getBytes(UTF_8)),
+                  fixtureName.equals("release-0.1.0") ? key.withUnscopedName() : key),
               ResultCodec.STRING,
               _ -> "the result of a second run");
       assertThat(result).isEqualTo(phase + " result");

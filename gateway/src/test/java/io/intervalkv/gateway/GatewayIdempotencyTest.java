@@ -1,16 +1,14 @@
 package io.intervalkv.gateway;
 
-import java.util.HexFormat;
-import io.intervalkv.protocol.Key;
-import io.intervalkv.client.Value;
-import io.intervalkv.client.Database;
 import static io.intervalkv.gateway.TestGateway.createCommit;
 import static io.intervalkv.gateway.TestGateway.createPut;
 import static io.intervalkv.gateway.TestGateway.createWrite;
 import static io.intervalkv.gateway.TestGateway.createWrites;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.client.Database;
 import io.intervalkv.client.TransactionId;
+import io.intervalkv.client.Value;
 import io.intervalkv.gateway.v1.Add;
 import io.intervalkv.gateway.v1.Committed;
 import io.intervalkv.gateway.v1.Error.Code;
@@ -20,8 +18,10 @@ import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.gateway.v1.Write;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.util.Collections;
+import java.util.HexFormat;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

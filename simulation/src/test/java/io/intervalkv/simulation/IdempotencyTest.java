@@ -1,6 +1,5 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.client.IdempotencyKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.IdempotencyMismatchException;
 import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.OutcomeUnknownException;

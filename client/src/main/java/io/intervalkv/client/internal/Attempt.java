@@ -1,7 +1,5 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.protocol.AbortReason;
-import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.ScanPage;
@@ -11,11 +9,13 @@ import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.cluster.AccessRole;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

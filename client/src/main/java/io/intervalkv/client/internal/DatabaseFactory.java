@@ -56,7 +56,8 @@ public final class DatabaseFactory {
   /** Must be called on {@code loop}. */
   private static LoopAccess createWatchedAccess(NettyEventLoop loop) {
     return new LoopAccess(
-        /* allowsBlockingCalls= */ true, loop.getRole(),
+        /* allowsBlockingCalls= */ true,
+        loop.getRole(),
         createCounterSource(loop),
         loop::close,
         new FutureRuntime(
@@ -81,7 +82,11 @@ public final class DatabaseFactory {
             (result, gate) -> {});
     LoopAccess access =
         new LoopAccess(
-            /* allowsBlockingCalls= */ false, connector.getRole(), createCounterSource(connector), () -> {}, runtime);
+            /* allowsBlockingCalls= */ false,
+            connector.getRole(),
+            createCounterSource(connector),
+            () -> {},
+            runtime);
     ErrorReportingLoop reportingLoop =
         new ErrorReportingLoop(loop, connector, error -> closeAfterError(database, error));
     openSession(

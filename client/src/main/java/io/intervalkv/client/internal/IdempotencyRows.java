@@ -1,9 +1,9 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.IdempotencyMismatchException;
+import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.protocol.cluster.AccessRole;
 import java.util.function.Supplier;
 
 /**

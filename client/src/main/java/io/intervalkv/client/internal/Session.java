@@ -1,6 +1,5 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.client.ClusterMismatchException;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
@@ -10,6 +9,7 @@ import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.diagnostics.Blocker;

@@ -1,8 +1,8 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
+import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.KeyOverloadedException;
@@ -232,7 +232,8 @@ final class TransactionRunner<T extends @Nullable Object> {
       }
       case RESTORE_IN_PROGRESS ->
           result.completeExceptionally(new RestoreInProgressException(aborted));
-      case PERMISSION_DENIED -> result.completeExceptionally(new DatabaseException(aborted.detail()));
+      case PERMISSION_DENIED ->
+          result.completeExceptionally(new DatabaseException(aborted.detail()));
       case KEY_OVERLOADED -> result.completeExceptionally(new KeyOverloadedException(aborted));
       case STALE_READ, WRITE_CONFLICT, DISJOINT_INTERVALS, COUNTER_CHECK_FAILED -> {
         context.recordConflict(aborted, attempt.findExclusiveKeys());

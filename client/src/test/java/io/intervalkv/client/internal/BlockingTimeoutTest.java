@@ -80,7 +80,8 @@ class BlockingTimeoutTest {
     Thread loopThread = Thread.currentThread();
     LoopAccess access =
         new LoopAccess(
-            /* allowsBlockingCalls= */ true, cluster.getRole(),
+            /* allowsBlockingCalls= */ true,
+            cluster.getRole(),
             () -> new NetworkCounters(0, 0),
             () -> {},
             new FutureRuntime(

@@ -65,5 +65,4 @@ public final class AccessPolicy {
           AccessRole.NODE;
     };
   }
-
 }

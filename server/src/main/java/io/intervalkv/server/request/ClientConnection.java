@@ -81,8 +81,7 @@ final class ClientConnection implements ConnectionListener {
   }
 
   private void denyRequest(RequestFrame frame, AccessRole requiredRole, AccessRole role) {
-    String reason =
-        role.describeDenial(frame.request().getClass().getSimpleName(), requiredRole);
+    String reason = role.describeDenial(frame.request().getClass().getSimpleName(), requiredRole);
     if (!frame.request().hasReply()) {
       // Closes the connection, which is the only way to tell the sender.
       throw new MalformedDataException(reason);
