@@ -58,9 +58,12 @@ public final class AttemptTable {
 
   /**
    * For each slot, the two highest creation times of the ids that are only in the store. A new id
-   * is often older than one decided id of its slot, but seldom older than two.
+   * is often older than one decided id of its slot, but seldom older than two. There is one
+   * slot until the first decision, because the array is most of a leader's memory.
    */
-  private final long[] storedCreationMicros;
+  private long[] storedCreationMicros = new long[2];
+
+  private final int slotCount;
 
   /**
    * Covers the stored ids that no slot covers: those of earlier terms, and those from the future.
@@ -79,7 +82,7 @@ public final class AttemptTable {
     this.stateMachine = stateMachine;
     this.log = log;
     this.bounds = bounds;
-    this.storedCreationMicros = new long[2 * Math.max(1, settings.outcomeSlotCount())];
+    this.slotCount = Math.max(1, settings.outcomeSlotCount());
     this.otherCreationTimes = stateMachine.copyOutcomeCreationTimes();
     this.lastDecisionBatch = log.getInheritedBatch();
   }
@@ -147,6 +150,9 @@ public final class AttemptTable {
   void markDecided(ShardAttempt attempt, Decision decision, CommandLog.Batch batch) {
     attempt.setDecided(decision, batch);
     undecidedAttempts.removeEntry(attempt.getId());
+    if (decisionCount == 0) {
+      storedCreationMicros = new long[2 * slotCount];
+    }
     recordStoredId(attempt.getId());
     lastDecisionBatch = batch;
     decisionCount++;

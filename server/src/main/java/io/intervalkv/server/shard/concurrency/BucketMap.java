@@ -25,13 +25,20 @@ public final class BucketMap<K, V> {
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  /** For each bucket, one byte per slot. */
-  private final long[] tags = new long[1 << BUCKET_COUNT_BITS];
+  private static final int BUCKET_COUNT = 1 << BUCKET_COUNT_BITS;
 
-  private final int[] overflowCounts = new int[tags.length];
+  // All maps read these arrays until their first entry, so that an unused map allocates none.
+  private static final long[] EMPTY_TAGS = new long[BUCKET_COUNT];
+  private static final int[] EMPTY_COUNTS = new int[BUCKET_COUNT];
+  private static final @Nullable Object[] EMPTY_ENTRIES = new Object[2 * BUCKET_SLOT_COUNT * BUCKET_COUNT];
+
+  /** For each bucket, one byte per slot. */
+  private long[] tags = EMPTY_TAGS;
+
+  private int[] overflowCounts = EMPTY_COUNTS;
 
   /** The key and then the value of each slot. */
-  private final @Nullable Object[] entries = new Object[2 * BUCKET_SLOT_COUNT * tags.length];
+  private @Nullable Object[] entries = EMPTY_ENTRIES;
 
   private final Map<K, V> overflow = new LinkedHashMap<>();
   private int size;
@@ -71,6 +78,11 @@ public final class BucketMap<K, V> {
     if (getValue(key) != null) {
       throw new InvariantViolationError("second entry for " + key);
     }
+    if (tags == EMPTY_TAGS) {
+      tags = EMPTY_TAGS.clone();
+      overflowCounts = EMPTY_COUNTS.clone();
+      entries = new Object[EMPTY_ENTRIES.length];
+    }
     size++;
     int hash = mixHash(key.hashCode());
     int bucket = getBucket(hash);
@@ -100,6 +112,9 @@ public final class BucketMap<K, V> {
   /** Returns a copy of the selected values, in a deterministic order. */
   public List<V> listValues(Predicate<? super V> isSelected) {
     List<V> values = new ArrayList<>();
+    if (isEmpty()) {
+      return values;
+    }
     for (int bucket = 0; bucket < tags.length; bucket++) {
       for (long matches = matchTag(bucket, EMPTY_TAG) ^ HIGH_BITS;
           matches != 0;
