@@ -1,5 +1,6 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.simulation.check.LeakChecker;
 import io.intervalkv.simulation.check.PlacementConvergence;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.check.RetentionChecker;
@@ -117,5 +118,6 @@ public final class Simulation {
     retention.verifyRetention(cluster.getObserver());
     workload.verifyHistory();
     cluster.getObserver().verifyReadRanges();
+    LeakChecker.waitForRelease(cluster);
   }
 }

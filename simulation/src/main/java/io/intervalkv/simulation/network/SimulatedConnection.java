@@ -106,6 +106,10 @@ final class SimulatedConnection implements Connection {
     closeWithReason("closed by the other side", false);
   }
 
+  @Nullable ConnectionListener findListener() {
+    return listener;
+  }
+
   void setListener(ConnectionListener listener) {
     this.listener = listener;
   }

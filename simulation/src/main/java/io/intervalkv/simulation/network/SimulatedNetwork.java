@@ -10,6 +10,7 @@ import io.intervalkv.simulation.runtime.SimulatedProcess;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import io.intervalkv.simulation.runtime.Trace;
 import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -284,6 +286,15 @@ public final class SimulatedNetwork {
 
   long drawRetransmitDelayNanos() {
     return Draws.drawDuration(random, 10, 200).toNanos();
+  }
+
+  /** Returns the listeners of the open connections of {@code process}. */
+  public List<ConnectionListener> listConnectionListeners(SimulatedProcess process) {
+    return openConnections.stream()
+        .filter(connection -> connection.getLoop().getProcess().equals(process))
+        .map(SimulatedConnection::findListener)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   Set<SimulatedConnection> getOpenConnections() {

@@ -1,9 +1,13 @@
 package io.intervalkv.simulation.runtime;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.server.peer.SchedulingProbe;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,7 @@ public final class SimulatedEventLoop implements EventLoop {
   private final RandomGenerator programRandom;
   private final RandomGenerator timingRandom;
   private final ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
+  private final IntrusiveList<ScheduledTask> pendingTimers = new IntrusiveList<>();
   private boolean isWakeupScheduled;
   private long pausedUntilNanos;
   private long stalledUntilNanos;
@@ -81,8 +86,16 @@ public final class SimulatedEventLoop implements EventLoop {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     ScheduledTask timer = new ScheduledTask(task);
+    pendingTimers.addLast(timer);
     scheduler.schedule(delayNanos, () -> handleInput(timer));
     return timer;
+  }
+
+  /** Returns the tasks of the timers that have neither run nor been cancelled. */
+  List<Runnable> listTimerTasks() {
+    List<Runnable> tasks = new ArrayList<>();
+    pendingTimers.forEach(timer -> tasks.add(Objects.requireNonNull(timer.task)));
+    return tasks;
   }
 
   /** Runs {@code input} now. During a pause it runs afterward, in the order of arrival. */
@@ -159,7 +172,8 @@ public final class SimulatedEventLoop implements EventLoop {
     return process.getMachine() + (process.getLoops().size() > 1 ? "/" + loopIndex : "");
   }
 
-  private static final class ScheduledTask implements Timer, Runnable {
+  private static final class ScheduledTask extends IntrusiveList.Node<ScheduledTask>
+      implements Timer, Runnable {
     private @Nullable Runnable task;
 
     ScheduledTask(Runnable task) {
@@ -168,11 +182,13 @@ public final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public void cancel() {
+      removeFromList();
       task = null;
     }
 
     @Override
     public void run() {
+      removeFromList();
       if (task != null) {
         task.run();
       }

@@ -13,6 +13,7 @@ public final class SimulatedProcess {
   private final Machine machine;
   private final List<SimulatedEventLoop> loops = new ArrayList<>();
   private final List<Runnable> stopListeners = new ArrayList<>();
+  private final List<Object> roots = new ArrayList<>();
   private Predicate<Throwable> exceptionHandler = _ -> false;
   private boolean isRunning = true;
 
@@ -41,6 +42,18 @@ public final class SimulatedProcess {
 
   public boolean isRunning() {
     return isRunning;
+  }
+
+  /** Declares that {@code root} stays in the heap for as long as this process runs. */
+  public void addRoot(Object root) {
+    roots.add(root);
+  }
+
+  /** Returns the declared roots, and the tasks of all pending timers. */
+  public List<Object> listRoots() {
+    List<Object> allRoots = new ArrayList<>(roots);
+    loops.forEach(loop -> allRoots.addAll(loop.listTimerTasks()));
+    return allRoots;
   }
 
   public void addStopListener(Runnable listener) {

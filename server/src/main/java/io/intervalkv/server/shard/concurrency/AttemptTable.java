@@ -58,8 +58,8 @@ public final class AttemptTable {
 
   /**
    * For each slot, the two highest creation times of the ids that are only in the store. A new id
-   * is often older than one decided id of its slot, but seldom older than two. There is one
-   * slot until the first decision, because the array is most of a leader's memory.
+   * is often older than one decided id of its slot, but seldom older than two. There is one slot
+   * until the first decision, because the array is most of a leader's memory.
    */
   private long[] storedCreationMicros = new long[2];
 

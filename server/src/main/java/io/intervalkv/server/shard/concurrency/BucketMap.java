@@ -30,7 +30,8 @@ public final class BucketMap<K, V> {
   // All maps read these arrays until their first entry, so that an unused map allocates none.
   private static final long[] EMPTY_TAGS = new long[BUCKET_COUNT];
   private static final int[] EMPTY_COUNTS = new int[BUCKET_COUNT];
-  private static final @Nullable Object[] EMPTY_ENTRIES = new Object[2 * BUCKET_SLOT_COUNT * BUCKET_COUNT];
+  private static final @Nullable Object[] EMPTY_ENTRIES =
+      new Object[2 * BUCKET_SLOT_COUNT * BUCKET_COUNT];
 
   /** For each bucket, one byte per slot. */
   private long[] tags = EMPTY_TAGS;
