@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +113,7 @@ class TimerReleaseTest {
           .isLessThan(TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS));
       System.gc();
     }
-    Reference.reachabilityFence(tracked.timer);
+    // This use keeps the timer reachable during the collections.
+    tracked.timer.cancel();
   }
 }
