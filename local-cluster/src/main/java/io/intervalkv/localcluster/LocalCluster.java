@@ -156,10 +156,11 @@ public class LocalCluster implements AutoCloseable {
             if (isInitPending) {
               initializeCluster();
             }
+            storeClusterIdIfAbsent();
             // One at a time, so that the id of each node equals its number.
             for (NodeProcess node : newNodes) {
               node.start();
-              waitForProbe(probe -> probe.isMember(node.getAddress()));
+              waitForProbe(getConnectString(), probe -> probe.isMember(node.getAddress()));
             }
             waitUntilServing();
           } catch (RuntimeException exception) {
@@ -192,9 +193,7 @@ public class LocalCluster implements AutoCloseable {
   }
 
   private void initializeCluster() {
-    ConnectString allNodes = ConnectString.parse(getConnectString());
-    ConnectString firstNode =
-        new ConnectString(allNodes.seeds().subList(0, 1), 0, allNodes.tlsDirectory());
+    ConnectString firstNode = createConnectString(nodes.subList(0, 1));
     try (NettyInitializer initializer = new NettyInitializer(firstNode, START_TIMEOUT)) {
       Polling.waitUntil(
           () -> {
@@ -218,6 +217,23 @@ public class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Asks the running nodes, because an interrupted start or an earlier release stored no id. */
+  private void storeClusterIdIfAbsent() {
+    if (ClusterIdFile.loadClusterId(directory) != 0) {
+      return;
+    }
+    List<NodeProcess> startedNodes = nodes.stream().filter(node -> !isJoinRequired(node)).toList();
+    waitForProbe(
+        createConnectString(startedNodes).toString(),
+        probe -> {
+          long clusterId = probe.findClusterId();
+          if (clusterId != 0) {
+            ClusterIdFile.storeClusterId(directory, clusterId);
+          }
+          return clusterId != 0;
+        });
+  }
+
   /**
    * Waits until all shards serve, and then up to 30 s until all replicas vote. Every member must
    * run.
@@ -225,7 +241,7 @@ public class LocalCluster implements AutoCloseable {
    * @throws LocalClusterException if a node fails, or after 120 s
    */
   public void waitUntilServing() {
-    waitForProbe(ReadinessProbe::isReady);
+    waitForProbe(getConnectString(), ReadinessProbe::isReady);
   }
 
   /** Throws with its error message if a node that this object has started has failed. */
@@ -238,8 +254,8 @@ public class LocalCluster implements AutoCloseable {
         && Files.notExists(node.getDataDirectory());
   }
 
-  private void waitForProbe(Predicate<ReadinessProbe> condition) {
-    try (ReadinessProbe probe = new ReadinessProbe(getConnectString())) {
+  private void waitForProbe(String connectString, Predicate<ReadinessProbe> condition) {
+    try (ReadinessProbe probe = new ReadinessProbe(connectString)) {
       boolean isServing =
           Polling.waitUntil(
               () -> {
@@ -260,14 +276,23 @@ public class LocalCluster implements AutoCloseable {
     runWithDirectoryLock(() -> nodes.parallelStream().forEach(NodeProcess::stop));
   }
 
-  /** Returns the addresses of all nodes, and with TLS the administrator's directory. */
+  /**
+   * Returns the addresses of all nodes, the id once the cluster has formed, and with TLS the
+   * administrator's directory.
+   */
   public String getConnectString() {
-    return ConnectString.parse(settings.getConnectString())
-        .overrideTlsDirectory(
-            settings.hasTls()
-                ? LocalCertificates.getTlsDirectory(directory, AccessRole.ADMINISTRATOR)
-                : null)
+    return createConnectString(nodes)
+        .withClusterId(ClusterIdFile.loadClusterId(directory))
         .toString();
+  }
+
+  private ConnectString createConnectString(List<NodeProcess> seedNodes) {
+    return new ConnectString(
+        seedNodes.stream().map(NodeProcess::getAddress).toList(),
+        /* clusterId= */ 0,
+        settings.hasTls()
+            ? LocalCertificates.getTlsDirectory(directory, AccessRole.ADMINISTRATOR)
+            : null);
   }
 
   public Path getDirectory() {

@@ -189,10 +189,6 @@ public record LocalClusterSettings(
     return new NodeAddress(host, basePort + nodeNumber - 1);
   }
 
-  String getConnectString() {
-    return formatAddresses(IntStream.rangeClosed(1, nodeCount));
-  }
-
   private String formatAddresses(IntStream nodeNumbers) {
     return nodeNumbers
         .mapToObj(nodeNumber -> getAddress(nodeNumber).toString())

@@ -116,6 +116,10 @@ public final class NodeProcess {
     List<String> arguments = new ArrayList<>(List.of("server", getDataDirectoryFlag()));
     arguments.add("--listen=" + listenAddress);
     arguments.addAll(settings.createServerFlags(number));
+    long clusterId = ClusterIdFile.loadClusterId(clusterDirectory);
+    if (clusterId != 0) {
+      arguments.add("--cluster-id=%016x".formatted(clusterId));
+    }
     if (settings.hasTls()) {
       arguments.add(
           "--tls-directory="

@@ -50,12 +50,27 @@ final class ReadinessProbe implements AutoCloseable {
     return status.map().findNode(address).isPresent();
   }
 
-  private @Nullable ClusterStatus fetchStatus() {
+  /** Returns the id of the cluster, or 0 if no session can be opened yet. */
+  long findClusterId() {
+    Database session = findSession();
+    return session == null ? 0 : session.getClusterMap().getClusterId();
+  }
+
+  private @Nullable Database findSession() {
     try {
       if (database == null) {
         database = Database.connect(connectString, OPTIONS);
       }
-      return database.getClusterStatus();
+    } catch (DatabaseUnavailableException exception) {
+      lastProblem = String.valueOf(exception.getMessage());
+    }
+    return database;
+  }
+
+  private @Nullable ClusterStatus fetchStatus() {
+    Database session = findSession();
+    try {
+      return session == null ? null : session.getClusterStatus();
     } catch (DatabaseUnavailableException exception) {
       lastProblem = String.valueOf(exception.getMessage());
       return null;

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code init}, and restarts nodes on empty disks. */
 class FormationTest {
@@ -112,7 +111,7 @@ class FormationTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
-  void findsEmptyNodeWhoseFlagsNameNoOtherNode(int nodeIndex) {
+  void findsEmptyNodeWhoseFlagsNameNoOtherNodeOnlyWithClusterId(int nodeIndex) {
     long clusterId = formCluster();
     List<NodeAddress> ownAddress = List.of(addresses.get(nodeIndex));
 
@@ -120,6 +119,10 @@ class FormationTest {
     scheduler.advanceTime(Duration.ofSeconds(2));
 
     verifyFailure(runInit(ownAddress), "already belongs to cluster %016x".formatted(clusterId));
+    scheduler.advanceTime(OBSERVATION_PERIOD);
+    assertThat(nodes.get(nodeIndex).listMaps()).isEmpty();
+
+    restartWithClusterId(nodes.get(nodeIndex), clusterId);
     cluster.waitUntilHealthy();
     nodes.get(nodeIndex).kill();
     nodes.get(nodeIndex).start();
@@ -137,6 +140,10 @@ class FormationTest {
     nodes.forEach(SimulatedNode::start);
     verifyNoClusterForms();
     laterNode.start();
+    verifyNoClusterForms();
+    verifyFailure(runInit(addresses), "already belongs to cluster %016x".formatted(clusterId));
+
+    nodes.forEach(node -> restartWithClusterId(node, clusterId));
 
     waitForMembers(clusterId);
   }
@@ -148,7 +155,7 @@ class FormationTest {
     nodes.forEach(SimulatedNode::wipeDisk);
 
     for (SimulatedNode node : nodes) {
-      node.start();
+      restartWithClusterId(node, clusterId);
       scheduler.advanceTime(OBSERVATION_PERIOD);
     }
 
@@ -163,6 +170,7 @@ class FormationTest {
     nodes.forEach(SimulatedNode::kill);
     nodes.subList(0, 2).forEach(SimulatedNode::start);
 
+    cluster.setClusterId(nodes.get(2), clusterId);
     restartEmpty(2, new ClusterSource.Join(List.of(contact.getConfig().advertisedAddress())));
 
     waitForMembers(clusterId);
@@ -186,9 +194,6 @@ class FormationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its flags name no cluster, so it trusts any member whose map lists it",
-      withExceptions = AssertionError.class)
   void ignoresFormerClusterWhileItsContactsAreDown() {
     replaceClusterBesideFormerMember();
     nodes.forEach(SimulatedNode::kill);
@@ -200,9 +205,6 @@ class FormationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Its flags name no cluster, and the former map lists none of its contacts",
-      withExceptions = AssertionError.class)
   void ignoresFormerClusterThatListsNoContact() {
     replaceClusterBesideFormerMember();
     nodes.forEach(SimulatedNode::kill);
@@ -211,6 +213,61 @@ class FormationTest {
     scheduler.advanceTime(OBSERVATION_PERIOD);
 
     assertThat(nodes.get(2).listMaps()).isEmpty();
+  }
+
+  @Test
+  void waitsForClusterOfItsIdBesideFormerCluster() {
+    long clusterId = replaceClusterBesideFormerMember();
+    nodes.forEach(SimulatedNode::kill);
+
+    cluster.setClusterId(nodes.get(2), clusterId);
+    restartEmpty(2, new ClusterSource.Join(cluster.listAddresses()));
+    scheduler.advanceTime(OBSERVATION_PERIOD);
+    assertThat(nodes.get(2).listMaps()).isEmpty();
+
+    nodes.subList(0, 2).forEach(SimulatedNode::start);
+    waitForMembers(clusterId);
+  }
+
+  @Test
+  void joinsOnlyWithClusterIdIfAContactIsNoMember() {
+    long clusterId = formCluster();
+
+    restartEmpty(
+        2, new ClusterSource.Join(List.of(addresses.getFirst(), new NodeAddress("node5", 7400))));
+    scheduler.advanceTime(OBSERVATION_PERIOD);
+    assertThat(nodes.get(2).listMaps()).isEmpty();
+
+    restartWithClusterId(nodes.get(2), clusterId);
+    waitForMembers(clusterId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejoinsWithoutClusterIdWhileAListedMemberIsDown(boolean hasJoinFlag) {
+    long clusterId = formCluster();
+    nodes.getFirst().kill();
+
+    restartEmpty(
+        2, hasJoinFlag ? new ClusterSource.Join(addresses) : new ClusterSettings(addresses, 3));
+
+    cluster.waitUntil("the join", () -> !nodes.get(2).listMaps().isEmpty());
+    assertThat(nodes.get(2).listMaps()).allMatch(map -> map.getClusterId() == clusterId);
+  }
+
+  @Test
+  void refusesInitOfNodeWithClusterId() {
+    nodes.forEach(SimulatedNode::start);
+    restartWithClusterId(nodes.getLast(), 0xC1);
+
+    verifyFailure(runInit(addresses), "cluster 00000000000000c1", "--cluster-id");
+    verifyNoClusterForms();
+  }
+
+  private void restartWithClusterId(SimulatedNode node, long clusterId) {
+    node.kill();
+    cluster.setClusterId(node, clusterId);
+    node.start();
   }
 
   /** Forms a second cluster while a later node of the first is down, and returns the second id. */

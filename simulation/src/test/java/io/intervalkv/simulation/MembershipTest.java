@@ -566,6 +566,7 @@ class MembershipTest {
     PlacementConvergence.waitForConvergence(cluster);
 
     leader.wipeDisk();
+    cluster.setClusterId(leader, cluster.findClusterId());
     leader.start();
     cluster.waitUntil("the empty node to recover", leader::isRecovered);
 

@@ -4,6 +4,7 @@ import io.intervalkv.cli.ConnectOptions;
 import io.intervalkv.cli.TlsOptions;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.ServerDefaults;
 import io.intervalkv.server.formation.ClusterSettings;
@@ -71,6 +72,13 @@ final class ServerOptions {
       description =
           "Join the running cluster of these nodes, instead of forming one with --initial-nodes. --shards and --replicas are then ignored.")
   @Nullable String joinAddresses;
+
+  @Option(
+      names = "--cluster-id",
+      paramLabel = "ID",
+      description =
+          "The id that 'init' has printed. The node then belongs to no other cluster, and refuses 'init'.")
+  @Nullable String clusterId;
 
   @Option(
       names = "--shards",
@@ -220,6 +228,7 @@ final class ServerOptions {
             loopCount == NodeConfig.AUTOMATIC_LOOP_COUNT
                 ? LoopCounts.computeProcessLoopCount()
                 : loopCount)
-        .withAvoidsLeadership(avoidsLeadership);
+        .withAvoidsLeadership(avoidsLeadership)
+        .withClusterId(clusterId == null ? 0 : ConnectString.parseClusterId(clusterId));
   }
 }

@@ -92,7 +92,37 @@ class ClusterIdentityTest {
         .isInstanceOf(ClusterMismatchException.class);
     NodeServer joiningNode = startNode(allocateAddress(), new ClusterSource.Join(both.seeds()));
     assertThat(joiningNode.awaitTermination().orElseThrow())
-        .hasMessageContaining("cannot choose between two clusters");
+        .hasMessageContainingAll(
+            "--cluster-id %016x".formatted(first.clusterId()),
+            "--cluster-id %016x".formatted(second.clusterId()));
+  }
+
+  @Test
+  void connectsByAnotherNameOfAStoppedMemberButNotBesideAnUnknownAddress() throws Exception {
+    ConnectString cluster = formCluster();
+    NodeAddress member = allocateAddress();
+    NodeServer node = startNode(member, new ClusterSource.Join(cluster.seeds()));
+    waitForNodeId(node, 2);
+    node.close();
+    int port = cluster.seeds().getFirst().port();
+
+    Database.connect("localhost:%d,localhost:%d".formatted(port, member.port())).close();
+
+    String seeds = "localhost:%d,%s".formatted(port, allocateAddress());
+    Commands.runClient(seeds, "put", "a", "b", "--timeout=3")
+        .assertError(
+            ExitCode.UNAVAILABLE, "%s?cluster-id=%016x".formatted(seeds, cluster.clusterId()));
+  }
+
+  @Test
+  void validatesClusterIdFlag() {
+    String directoryFlag = "--data-directory=" + directory;
+    assertThat(
+            Commands.runCommand("server", directoryFlag, "--check", "--cluster-id=00000000000000c1")
+                .assertSuccess())
+        .contains("cluster-id=00000000000000c1");
+    Commands.runCommand("server", directoryFlag, "--check", "--cluster-id=c1")
+        .assertError(ExitCode.USAGE_ERROR, "16 hexadecimal digits");
   }
 
   @Test

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * optionally followed by {@code ?cluster-id=ID&tls-directory=PATH}. Both parameters are optional,
  * in any order, and have no escapes.
  *
- * @param clusterId the expected cluster, or 0 for the one on which the seeds agree
+ * @param clusterId the expected cluster, or 0 for the one to which all seeds belong
  * @param tlsDirectory null for plaintext connections
  */
 public record ConnectString(List<NodeAddress> seeds, long clusterId, @Nullable Path tlsDirectory) {
@@ -61,7 +61,8 @@ public record ConnectString(List<NodeAddress> seeds, long clusterId, @Nullable P
     return Arrays.stream(text.split(",", -1)).map(NodeAddress::parseTcpOrUnix).toList();
   }
 
-  private static long parseClusterId(String text) {
+  /** Parses the text form of a cluster id, which is never 0. */
+  public static long parseClusterId(String text) {
     long clusterId = text.matches("\\p{XDigit}{16}") ? HexFormat.fromHexDigitsToLong(text) : 0;
     if (clusterId == 0) {
       throw new IllegalArgumentException(

@@ -12,12 +12,14 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.routing.ClusterSelector;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,10 +28,11 @@ import org.slf4j.LoggerFactory;
  * Gives a node its cluster: from its own disk, from another node, or by creating it on behalf of
  * {@code init}. Runs on loop 0.
  *
- * <p>An unformatted node polls its configured contacts, and any member that has sent it a map with
- * its address. It adopts the cluster that they report. Only the {@link Founder} creates a cluster.
- * Three rules prevent a second one while any initial node holds the first, also if {@code init} is
- * repeated after the founder has lost its disk:
+ * <p>An unformatted node polls its configured contacts, and adopts the cluster that a {@link
+ * ClusterSelector} selects, or the one that was founded with its disk. With a configured cluster
+ * id, it also polls any member of that cluster that has sent it a map. Only the {@link Founder}
+ * creates a cluster. Three rules prevent a second one while any initial node holds the first, also
+ * if {@code init} is repeated after the founder has lost its disk:
  *
  * <ol>
  *   <li>A node reports only durable state, and does not answer while it joins a cluster.
@@ -39,8 +42,8 @@ import org.slf4j.LoggerFactory;
  *       disk ids. All of them were then unformatted at one instant, between the rounds.
  * </ol>
  *
- * <p>A node with {@link ClusterSource.Join} answers no poll until it has a cluster. If the metadata
- * shard's map lacks its address, it registers as a new member.
+ * <p>A node with {@link ClusterSource.Join} or a cluster id answers no poll until it has a cluster.
+ * With the former, it registers as a new member if the metadata shard's map lacks its address.
  */
 public final class ClusterFormation {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterFormation.class);
@@ -52,6 +55,8 @@ public final class ClusterFormation {
   private final Connector connector;
   private final NodeRecordStore store;
   private final ClusterSource source;
+  private final long configuredClusterId;
+  private final ClusterSelector selector;
   private final NodeInfo localNode;
   private final Consumer<NodeRecord> onJoined;
   private final PollSchedule schedule;
@@ -60,14 +65,24 @@ public final class ClusterFormation {
   /** Null while the record is loaded or stored. */
   private @Nullable NodeRecord durableRecord;
 
-  /** The cluster that lists or is adding this unformatted node, or 0. It rules out a formation. */
+  /**
+   * The cluster that this unformatted node is configured for, or that lists or is adding it, or 0.
+   * It rules out a formation, and never selects a cluster.
+   */
   private long pendingClusterId;
+
+  /**
+   * The selector's result at the last poll. The contacts are polled together, so a conflict between
+   * their answers to one poll stops the node before it acts on any of them.
+   */
+  private long selectedClusterId;
 
   private boolean isJoinRequestPending;
   private long nonce;
   private long nextLogNanos;
 
   /**
+   * @param configuredClusterId see {@code NodeConfig.clusterId}
    * @param onJoined receives the durable record once it holds a cluster
    */
   public ClusterFormation(
@@ -75,12 +90,17 @@ public final class ClusterFormation {
       Connector connector,
       NodeRecordStore store,
       ClusterSource source,
+      long configuredClusterId,
       NodeInfo localNode,
       Consumer<NodeRecord> onJoined) {
     this.loop = loop;
     this.connector = connector;
     this.store = store;
     this.source = source;
+    this.configuredClusterId = configuredClusterId;
+    this.pendingClusterId = configuredClusterId;
+    this.selector = new ClusterSelector(connector, source.contacts(), configuredClusterId);
+    selector.addLocalAddress(localNode.address());
     this.localNode = localNode;
     this.onJoined = onJoined;
     this.schedule =
@@ -109,8 +129,9 @@ public final class ClusterFormation {
   }
 
   /**
-   * Handles a map that a member has sent to this unformatted node. So a node also finds a cluster
-   * that none of its configured contacts belongs to.
+   * Handles a map that a member has sent to this unformatted node. With the id of that cluster, the
+   * node so finds it even if none of its contacts answers. Without an id, the sender may belong to
+   * a former cluster at the same addresses, so the node only refuses {@code init} from then on.
    */
   public void handleMemberMap(int senderNodeId, ClusterMap map) {
     if (durableRecord == null
@@ -120,9 +141,13 @@ public final class ClusterFormation {
       return;
     }
     NodeAddress sender = map.getNode(senderNodeId).address();
-    if (!source.contacts().contains(sender)) {
-      pendingClusterId = map.getClusterId();
+    if (source.contacts().contains(sender)) {
+      return;
+    }
+    if (map.getClusterId() == configuredClusterId) {
       schedule.addDiscoveredNode(sender);
+    } else if (configuredClusterId == 0) {
+      pendingClusterId = map.getClusterId();
     }
   }
 
@@ -226,6 +251,7 @@ public final class ClusterFormation {
   }
 
   private void resumeFrom(NodeRecord record) {
+    SettingsCheck.verifyClusterId(record, configuredClusterId);
     SettingsCheck.verifyRecord(record, source, localNode);
     durableRecord = record;
     if (record.cluster() != null) {
@@ -243,6 +269,7 @@ public final class ClusterFormation {
     if (record == null || record.cluster() != null) {
       return;
     }
+    selectedClusterId = selector.findClusterId();
     schedule.rotateNodesIfDue();
     if (!isJoinRequestPending) {
       schedule.sendPolls();
@@ -256,7 +283,15 @@ public final class ClusterFormation {
 
   private void logWaitReasons(NodeRecord record) {
     String waitReasons = schedule.describeWaitReasons();
-    if (source instanceof ClusterSettings && canFormCluster(record)) {
+    String unverified = selector.describeUnverifiedAddresses();
+    if (unverified != null) {
+      LOGGER.warn("The node does not join: {}", addRemedy(unverified));
+    } else if (selectedClusterId == 0 && pendingClusterId != 0) {
+      LOGGER.warn(
+          "A member of cluster {} lists this node, but no configured address has answered for that cluster. If it is the intended one, restart this node with --cluster-id {}",
+          HexFormat.of().toHexDigits(pendingClusterId),
+          HexFormat.of().toHexDigits(pendingClusterId));
+    } else if (source instanceof ClusterSettings && canFormCluster(record)) {
       LOGGER.info(
           "The data directory is empty. The node is waiting for {}a member of its cluster or, if the cluster is new, for 'intervalkv init'",
           waitReasons.isEmpty() ? "" : waitReasons + ", and for ");
@@ -265,6 +300,15 @@ public final class ClusterFormation {
           "The join is waiting for {}",
           waitReasons.isEmpty() ? "a member of the cluster" : waitReasons);
     }
+  }
+
+  private String addRemedy(String problem) {
+    String flags =
+        selector.listAnsweringClusterIds().stream()
+            .map("--cluster-id %016x"::formatted)
+            .collect(Collectors.joining(" or "));
+    return "%s. Correct the addresses or, if that is the intended cluster, start this node with %s"
+        .formatted(problem, flags);
   }
 
   private void handleReport(PolledNode sender, FormationReport report) {
@@ -279,14 +323,32 @@ public final class ClusterFormation {
               ? SettingsCheck.findMismatch(settings, sender.address, report)
               : "its cluster has not formed yet";
     }
-    if (!schedule.recordReport(sender, report) || isJoinRequestPending) {
+    if (!schedule.recordReport(sender, report)) {
       return;
     }
     if (cluster == null) {
       tryCreateCluster(record);
-    } else if (cluster.founding().diskIds().contains(record.diskId())) {
+    } else {
+      handleCluster(record, sender, cluster);
+    }
+  }
+
+  private void handleCluster(NodeRecord record, PolledNode sender, KnownCluster cluster) {
+    long clusterId = cluster.map().getClusterId();
+    if (cluster.founding().diskIds().contains(record.diskId())
+        && (configuredClusterId == 0 || configuredClusterId == clusterId)
+        && !isJoinRequestPending) {
       adoptCluster(record, sender, cluster, /* isIdConfirmed= */ true);
-    } else if (schedule.hasComparedClusterIds()) {
+      return;
+    }
+    selector.recordAnswer(sender.address, cluster.map());
+    String conflict = selector.findConflict();
+    if (conflict != null) {
+      throw new NodeStartupException("cluster id mismatch: " + addRemedy(conflict));
+    }
+    if (clusterId != selectedClusterId) {
+      sender.waitReason = "it belongs to cluster %016x".formatted(clusterId);
+    } else if (!isJoinRequestPending) {
       joinCluster(record, sender, cluster);
     }
   }

@@ -1,6 +1,5 @@
 package io.intervalkv.server.formation;
 
-import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -9,12 +8,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the polls of an unformatted node, and keeps the reports of the current round. The founder
@@ -33,9 +30,6 @@ final class PollSchedule {
 
   private static final int MAX_DISCOVERED_NODE_COUNT = 4;
 
-  /** How long a silent node, which may belong to another cluster, delays a join. */
-  private static final long COMPARISON_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private final EventLoop loop;
   private final NodeInfo localNode;
   private final Function<NodeAddress, PolledNode> nodeFactory;
@@ -49,7 +43,6 @@ final class PollSchedule {
 
   private long nextRotationNanos;
   private long roundId;
-  private OptionalLong firstClusterReportNanos = OptionalLong.empty();
 
   PollSchedule(EventLoop loop, NodeInfo localNode, Function<NodeAddress, PolledNode> nodeFactory) {
     this.loop = loop;
@@ -100,71 +93,13 @@ final class PollSchedule {
     streamNodes().forEach(node -> node.connection.sendPoll(poll));
   }
 
-  /**
-   * Keeps {@code report} and returns true if it belongs to the current round, and is not that of a
-   * former cluster.
-   *
-   * @throws NodeStartupException if another node has reported another cluster in this round
-   */
+  /** Keeps {@code report} and returns true if it belongs to the current round. */
   boolean recordReport(PolledNode sender, FormationReport report) {
     if (report.roundId() != roundId) {
       return false;
     }
     sender.roundReport = report;
-    KnownCluster cluster = report.cluster();
-    if (cluster == null) {
-      return true;
-    }
-    if (isInFormerCluster(sender)) {
-      return false;
-    }
-    streamNodes()
-        .filter(other -> !isInFormerCluster(other))
-        .forEach(other -> verifyClusterId(sender, cluster.map().getClusterId(), other));
-    if (firstClusterReportNanos.isEmpty()) {
-      firstClusterReportNanos = OptionalLong.of(loop.getMonotonicNanos());
-    }
     return true;
-  }
-
-  /**
-   * Returns whether {@code node} is no contact, and its map lists a contact that now belongs to
-   * another cluster with the local address.
-   */
-  private boolean isInFormerCluster(PolledNode node) {
-    ClusterMap map = findReportedMap(node);
-    if (map == null || !discoveredNodes.contains(node)) {
-      return false;
-    }
-    return polledNodes.stream()
-        .filter(contact -> map.findNode(contact.address).isPresent())
-        .map(PollSchedule::findReportedMap)
-        .anyMatch(
-            other ->
-                other != null
-                    && other.getClusterId() != map.getClusterId()
-                    && other.findNode(localNode.address()).isPresent());
-  }
-
-  private static @Nullable ClusterMap findReportedMap(PolledNode node) {
-    KnownCluster cluster = node.roundReport == null ? null : node.roundReport.cluster();
-    return cluster == null ? null : cluster.map();
-  }
-
-  private static void verifyClusterId(PolledNode sender, long clusterId, PolledNode other) {
-    ClusterMap otherMap = findReportedMap(other);
-    if (otherMap != null && otherMap.getClusterId() != clusterId) {
-      throw new NodeStartupException(
-          "cannot choose between two clusters: %s belongs to cluster %016x, and %s to cluster %016x. Stop the wrong one, or list only members of the right one in --join"
-              .formatted(sender.address, clusterId, other.address, otherMap.getClusterId()));
-    }
-  }
-
-  /** Returns whether each node has answered or failed, or has had the time to report a cluster. */
-  boolean hasComparedClusterIds() {
-    long nowNanos = loop.getMonotonicNanos();
-    return streamNodes().noneMatch(node -> node.isSilent)
-        || nowNanos - firstClusterReportNanos.orElse(nowNanos) >= COMPARISON_TIMEOUT_NANOS;
   }
 
   String describeWaitReasons() {

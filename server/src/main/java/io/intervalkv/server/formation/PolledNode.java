@@ -21,9 +21,6 @@ final class PolledNode implements ConnectionListener {
   /** Why this node delays the formation or the join, for the log. */
   @Nullable String waitReason = "no answer";
 
-  /** Whether it has neither sent a report nor closed a connection yet. */
-  boolean isSilent = true;
-
   private final BiConsumer<PolledNode, FormationReport> reportHandler;
 
   PolledNode(
@@ -39,13 +36,11 @@ final class PolledNode implements ConnectionListener {
 
   @Override
   public void handleFrame(BinaryReader frame) {
-    isSilent = false;
     reportHandler.accept(this, FormationReport.decode(frame));
   }
 
   @Override
   public void handleClose(String reason, boolean isRefused) {
-    isSilent = false;
     waitReason = reason;
   }
 }

@@ -24,6 +24,16 @@ public final class SettingsCheck {
     }
   }
 
+  /** Checks that {@code record} has no other cluster than {@code clusterId}, unless that is 0. */
+  static void verifyClusterId(NodeRecord record, long clusterId) {
+    KnownCluster cluster = record.cluster();
+    if (clusterId != 0 && cluster != null && cluster.map().getClusterId() != clusterId) {
+      throw new NodeStartupException(
+          "the data directory belongs to cluster %016x, but --cluster-id is %016x"
+              .formatted(cluster.map().getClusterId(), clusterId));
+    }
+  }
+
   static void verifySettings(String holder, KnownCluster cluster, ClusterSource source) {
     ClusterSettings foundingSettings = cluster.founding().settings();
     if (source instanceof ClusterSettings settings && !isCompatible(settings, foundingSettings)) {

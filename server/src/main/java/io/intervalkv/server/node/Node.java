@@ -85,6 +85,7 @@ public final class Node {
             first.connector(),
             recordStore,
             config.cluster(),
+            config.clusterId(),
             localNode,
             this::startLoops);
     for (int loopIndex = 0; loopIndex < resources.size(); loopIndex++) {

@@ -17,6 +17,8 @@ import io.intervalkv.server.formation.ClusterSource;
  *     outside it
  * @param rowCacheBytes the share of the budget for the leaders' rows
  * @param avoidsLeadership see {@link NodeInfo#avoidsLeadership}
+ * @param clusterId the only cluster that the node may belong to, or 0 if the addresses in {@code
+ *     cluster} alone name it
  */
 public record NodeConfig(
     NodeAddress advertisedAddress,
@@ -26,7 +28,8 @@ public record NodeConfig(
     long memoryBudgetBytes,
     long rowCacheBytes,
     NodeTuning tuning,
-    boolean avoidsLeadership) {
+    boolean avoidsLeadership,
+    long clusterId) {
   /** Selects the data directory's loop count, or for a new directory one that fits the cores. */
   public static final int AUTOMATIC_LOOP_COUNT = 0;
 
@@ -77,7 +80,8 @@ public record NodeConfig(
         memoryBudgetBytes,
         memoryBudgetBytes / 2,
         tuning,
-        false);
+        /* avoidsLeadership= */ false,
+        /* clusterId= */ 0);
   }
 
   public NodeConfig withLoopCount(int newLoopCount) {
@@ -89,7 +93,8 @@ public record NodeConfig(
         memoryBudgetBytes,
         rowCacheBytes,
         tuning,
-        avoidsLeadership);
+        avoidsLeadership,
+        clusterId);
   }
 
   public NodeConfig withAvoidsLeadership(boolean newValue) {
@@ -101,7 +106,21 @@ public record NodeConfig(
         memoryBudgetBytes,
         rowCacheBytes,
         tuning,
-        newValue);
+        newValue,
+        clusterId);
+  }
+
+  public NodeConfig withClusterId(long newClusterId) {
+    return new NodeConfig(
+        advertisedAddress,
+        zone,
+        cluster,
+        loopCount,
+        memoryBudgetBytes,
+        rowCacheBytes,
+        tuning,
+        avoidsLeadership,
+        newClusterId);
   }
 
   /** Returns the entry of this node in a cluster map, if it runs {@code actualLoopCount} loops. */
@@ -129,6 +148,7 @@ public record NodeConfig(
         limit.getRowCacheBytes() + limit.getEngineBytes(),
         limit.getRowCacheBytes(),
         limit.limitBuffers(tuning, actualLoopCount),
-        avoidsLeadership);
+        avoidsLeadership,
+        clusterId);
   }
 }

@@ -3,6 +3,7 @@ package io.intervalkv.server.formation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.RequestOrigin;
@@ -122,6 +123,47 @@ class ClusterFormationTest {
   }
 
   @Test
+  void refusesDiskOrContactsOfAnotherClusterThanItsClusterId() {
+    startNodes(1, 2, 3);
+    String actualId = "%016x".formatted(getClusterIds().iterator().next());
+
+    processes.put(2, new NodeProcess(2, SETTINGS, 0xC1));
+    assertThatThrownBy(this::startNodes)
+        .hasMessageContainingAll("data directory", actualId, "--cluster-id is 00000000000000c1");
+
+    disks.remove(2);
+    processes.put(2, new NodeProcess(2, SETTINGS, 0xC1));
+    assertThatThrownBy(this::startNodes)
+        .hasMessageContainingAll("00000000000000c1", "--cluster-id " + actualId);
+    assertThat(disks.get(2).cluster()).isNull();
+  }
+
+  @Test
+  void reportsInitialNodeThatAnEarlierReleaseRemovedAsFormerMember() {
+    startNodes(1, 2, 3);
+    ClusterMap twoNodes =
+        Placement.createMap(
+            getClusterIds().iterator().next(),
+            disks.get(1).requireCluster().map().getNodes().subList(0, 2),
+            4,
+            2);
+    ClusterMap mapWithoutRemovedAddresses =
+        new ClusterMap(
+            twoNodes.getClusterId(),
+            twoNodes.getEpoch() + 1,
+            /* lastNodeId= */ 3,
+            /* removedAddresses= */ List.of(),
+            twoNodes.getNodes(),
+            twoNodes.getMetadataShard(),
+            twoNodes.getDataShards());
+
+    NodeRecord record = disks.get(1).withMap(mapWithoutRemovedAddresses);
+
+    assertThat(record.requireCluster().map().getRemovedAddresses())
+        .containsExactly(ADDRESSES.get(2));
+  }
+
+  @Test
   void neverHoldsTwoClustersUnderCrashesAndWipes() {
     for (int seed = 0; seed < 300; seed++) {
       loop = new ManualEventLoop(seed);
@@ -170,9 +212,14 @@ class ClusterFormationTest {
     private boolean hasJoined;
 
     NodeProcess(int nodeId, ClusterSource settings) {
+      this(nodeId, settings, /* clusterId= */ 0);
+    }
+
+    NodeProcess(int nodeId, ClusterSource settings, long clusterId) {
       this.nodeId = nodeId;
       NodeInfo node = new NodeInfo(nodeId, ADDRESSES.get(Math.max(0, nodeId - 1)), "zone", 1);
-      formation = new ClusterFormation(loop, this, this, settings, node, _ -> hasJoined = true);
+      formation =
+          new ClusterFormation(loop, this, this, settings, clusterId, node, _ -> hasJoined = true);
       if (nodeId != 0) {
         formation.start();
       }

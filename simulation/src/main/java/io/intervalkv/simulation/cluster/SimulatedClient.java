@@ -3,8 +3,8 @@ package io.intervalkv.simulation.cluster;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
-import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.network.SimulatedNetwork;
@@ -16,7 +16,6 @@ import io.intervalkv.transport.routing.NonceRetry;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -26,14 +25,14 @@ public final class SimulatedClient {
   private final int clientId;
   private final SimulatedProcess process;
   private final SimulatedNetwork network;
-  private final List<NodeAddress> seeds;
+  private final ConnectString connectString;
 
   SimulatedClient(
-      int clientId, Scheduler scheduler, SimulatedNetwork network, List<NodeAddress> seeds) {
+      int clientId, Scheduler scheduler, SimulatedNetwork network, ConnectString connectString) {
     this.clientId = clientId;
     this.process = new SimulatedProcess(new Machine("client" + clientId, scheduler), 1);
     this.network = network;
-    this.seeds = seeds;
+    this.connectString = connectString;
     network.attachProcess(process);
   }
 
@@ -55,7 +54,8 @@ public final class SimulatedClient {
 
   /** Opens a session. Only its asynchronous methods are available. */
   public CompletableFuture<Database> connect(DatabaseOptions options) {
-    return Database.connectOnLoop(getLoop(), network.createConnector(getLoop()), seeds, options);
+    return Database.connectOnLoop(
+        getLoop(), network.createConnector(getLoop()), connectString, options);
   }
 
   /** Sends one request to the metadata shard. The result is empty after a timeout. */

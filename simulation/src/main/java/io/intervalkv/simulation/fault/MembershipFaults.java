@@ -64,8 +64,12 @@ final class MembershipFaults {
         random.nextLong(2 * meanInterval.toNanos()),
         () -> {
           if (!isStopped) {
-            hasFormed =
-                hasFormed || cluster.getNodes().stream().allMatch(MembershipFaults::hasVoted);
+            if (!hasFormed && cluster.getNodes().stream().allMatch(MembershipFaults::hasVoted)) {
+              hasFormed = true;
+              // All contacts of a node may leave. Runs without these faults configure no id.
+              long clusterId = cluster.findClusterId();
+              cluster.getNodes().forEach(node -> cluster.setClusterId(node, clusterId));
+            }
             if (hasFormed) {
               injectFault(Draws.drawElement(random, List.of(Kind.values())));
               injectFormationFaults();

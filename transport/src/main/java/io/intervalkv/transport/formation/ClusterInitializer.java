@@ -104,12 +104,8 @@ public final class ClusterInitializer {
     } else if (!clusterIdsByNonce.containsValue(reply.clusterId())) {
       reportFailure(
           Reason.CLUSTER_EXISTS,
-          "the node at %s already belongs to %s; init runs only once for a cluster"
-              .formatted(
-                  sender.address,
-                  reply.state() == InitReply.State.DAMAGED_MEMBER
-                      ? "a cluster, although its data directory is damaged"
-                      : "cluster %016x".formatted(reply.clusterId())));
+          "the node at %s %s; init runs only once for a cluster"
+              .formatted(sender.address, describeCluster(reply)));
     } else {
       formedClusterId = reply.clusterId();
       if (targets.values().stream().noneMatch(Target::isMissingCluster)) {
@@ -117,6 +113,18 @@ public final class ClusterInitializer {
         result.complete(formedClusterId);
       }
     }
+  }
+
+  private static String describeCluster(InitReply reply) {
+    if (reply.state() == InitReply.State.DAMAGED_MEMBER) {
+      return "already belongs to a cluster, although its data directory is damaged";
+    }
+    return "already belongs to cluster %016x%s"
+        .formatted(
+            reply.clusterId(),
+            reply.state() == InitReply.State.JOINING
+                ? ", according to its --cluster-id or to a running member of that cluster"
+                : "");
   }
 
   private void checkSettings(Target sender, InitReply reply) {

@@ -107,7 +107,8 @@ public final class NettyProxy implements AutoCloseable {
                 CONNECT_TIMEOUT_NANOS,
                 router -> {
                   map.complete(router.getClusterMap());
-                  router.close();
+                  // Until then, a slower seed can report a second cluster, which stops the proxy.
+                  loop.schedule(CONNECT_TIMEOUT_NANOS, router::close);
                 },
                 (reason, details) -> termination.complete(Optional.of(new IOException(details)))));
     CompletableFuture.anyOf(map, termination).join();

@@ -17,7 +17,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Asks one address after another for the cluster map, until one answers. */
+/**
+ * Asks one address after another for the cluster map, until one answers for the cluster that a
+ * {@link ClusterSelector} selects.
+ */
 final class ClusterMapLoader implements RequestChannel.Listener {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -26,7 +29,10 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   interface MapHandler {
     void handleMap(NodeAddress sender, Reply.MapReply reply, long serverMicros);
 
-    /** Reports that all addresses have failed, for a reason that a retry is unlikely to remove. */
+    /**
+     * Reports a failure that a retry is unlikely to remove. Without an expected cluster id, it can
+     * follow the map, if a request that was in flight finds a second cluster.
+     */
     default void handleFailure(ConnectFailureHandler.Reason reason) {}
   }
 
@@ -34,15 +40,17 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   private final MapHandler handler;
   private final List<RequestChannel> channels = new ArrayList<>();
   private final Map<NodeAddress, String> failuresByAddress = new HashMap<>();
-  private final Set<NodeAddress> mismatchedAddresses = new HashSet<>();
+  private final Set<RequestChannel> repliedChannels = new HashSet<>();
+  private final ClusterSelector selector;
   private final long expectedClusterId;
   private final long startNanos;
   private int channelIndex;
   private long requestCount;
+  private boolean hasMap;
   private EventLoop.@Nullable Timer timer;
 
   /**
-   * @param expectedClusterId the maps of other clusters are ignored, unless it is 0
+   * @param expectedClusterId 0 if {@code addresses} alone name the cluster
    */
   ClusterMapLoader(
       EventLoop loop,
@@ -54,6 +62,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
     this.loop = loop;
     this.handler = handler;
     this.expectedClusterId = expectedClusterId;
+    this.selector = new ClusterSelector(connector, addresses, expectedClusterId);
     this.startNanos = loop.getMonotonicNanos();
     for (NodeAddress address : addresses) {
       channels.add(new RequestChannel(loop, connector, address, handshake, this));
@@ -61,15 +70,36 @@ final class ClusterMapLoader implements RequestChannel.Listener {
     this.channelIndex = loop.getRandom().nextInt(channels.size());
   }
 
+  ClusterSelector getSelector() {
+    return selector;
+  }
+
+  /** Without an expected cluster id, asks several addresses at once, to find a second cluster. */
+  void sendFirstRequests() {
+    while (expectedClusterId == 0
+        && requestCount + 1 < Math.min(channels.size(), MAX_UNDELAYED_COUNT)) {
+      askNextAddress();
+    }
+    sendNextRequest();
+  }
+
   /** Asks the next address, and keeps waiting for the earlier ones. */
   void sendNextRequest() {
     long nowNanos = loop.getMonotonicNanos();
-    requestCount++;
-    channelIndex = (channelIndex + 1) % channels.size();
-    channels.get(channelIndex).trySend(ClusterMapRefresher.MAP_REQUEST, nowNanos);
+    askNextAddress();
     long intervalNanos =
         Math.min(MIN_INTERVAL_NANOS + (nowNanos - startNanos) / 4, MAX_INTERVAL_NANOS);
     timer = loop.schedule(intervalNanos, this::sendNextRequest);
+  }
+
+  private void askNextAddress() {
+    requestCount++;
+    channelIndex = (channelIndex + 1) % channels.size();
+    requestMap(channels.get(channelIndex));
+  }
+
+  private void requestMap(RequestChannel channel) {
+    channel.trySend(ClusterMapRefresher.MAP_REQUEST, loop.getMonotonicNanos());
   }
 
   String describeErrors() {
@@ -85,39 +115,60 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   }
 
   void close() {
+    cancelTimer();
+    channels.forEach(RequestChannel::close);
+  }
+
+  private void cancelTimer() {
     if (timer != null) {
       timer.cancel();
     }
-    channels.forEach(RequestChannel::close);
   }
 
   @Override
   public void handleReply(RequestChannel channel, ReplyFrame frame) {
+    repliedChannels.add(channel);
+    if (hasMap) {
+      channel.close();
+    }
     if (frame.reply() instanceof Reply.MapReply reply) {
-      if (expectedClusterId == 0 || reply.map().getClusterId() == expectedClusterId) {
-        close();
-        handler.handleMap(channel.getAddress(), reply, frame.serverMicros());
-      } else {
-        recordMismatch(channel.getAddress(), reply.map().getClusterId());
-      }
+      handleMapReply(channel.getAddress(), reply, frame.serverMicros());
     } else if (frame.reply() instanceof Reply.Failure failure) {
       failuresByAddress.put(channel.getAddress(), failure.message());
     }
   }
 
-  private void recordMismatch(NodeAddress address, long clusterId) {
-    failuresByAddress.put(
-        address,
-        "the node belongs to cluster %016x, not to cluster %016x"
-            .formatted(clusterId, expectedClusterId));
-    mismatchedAddresses.add(address);
-    if (channels.stream().map(RequestChannel::getAddress).allMatch(mismatchedAddresses::contains)) {
+  private void handleMapReply(NodeAddress sender, Reply.MapReply reply, long serverMicros) {
+    long clusterId = reply.map().getClusterId();
+    boolean isFirstAnswer = selector.listAnsweringClusterIds().isEmpty();
+    selector.recordAnswer(sender, reply.map());
+    if (expectedClusterId != 0 && clusterId != expectedClusterId) {
+      failuresByAddress.put(
+          sender,
+          "the node belongs to cluster %016x, not to cluster %016x"
+              .formatted(clusterId, expectedClusterId));
+    }
+    if (selector.findConflict() != null) {
       handler.handleFailure(ConnectFailureHandler.Reason.CLUSTER_MISMATCH);
+    } else if (!hasMap && selector.findClusterId() == clusterId) {
+      hasMap = true;
+      cancelTimer();
+      // Without an expected cluster id, the requests in flight may still find a second cluster.
+      (expectedClusterId == 0 ? repliedChannels : channels).forEach(RequestChannel::close);
+      handler.handleMap(sender, reply, serverMicros);
+    } else if (isFirstAnswer && expectedClusterId == 0) {
+      List<NodeAddress> unverifiedAddresses = selector.listUnverifiedAddresses();
+      channels.stream()
+          .filter(channel -> unverifiedAddresses.contains(channel.getAddress()))
+          .forEach(this::requestMap);
     }
   }
 
   @Override
   public void handleClose(RequestChannel channel) {
+    if (hasMap) {
+      return;
+    }
     // Only the first requests skip the delay, so that addresses that all refuse are asked slowly.
     if (requestCount < Math.min(channels.size(), MAX_UNDELAYED_COUNT)
         && timer != null

@@ -5,7 +5,7 @@ public interface ConnectFailureHandler {
   /** Why no router was created. */
   enum Reason {
     TIMEOUT,
-    /** Silent seeds may belong to another cluster than the one that has answered. */
+    /** A seed has not answered, and is no present or former member of the answering cluster. */
     UNVERIFIED_CLUSTER,
     /** All seeds have failed, one or more in the authentication. */
     AUTHENTICATION,

@@ -1,6 +1,5 @@
 package io.intervalkv.transport.routing;
 
-import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -10,11 +9,13 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.routing.ConnectFailureHandler.Reason;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Loads the first map of a client, from the expected cluster or the one that all seeds report. */
+/** Loads the first map of a client, from the cluster that its connect string names. */
 final class InitialMapLoader implements ClusterMapLoader.MapHandler {
   /** Names no cluster, so that a node of another cluster tells its id. */
-  static final Handshake HANDSHAKE =
+  private static final Handshake HANDSHAKE =
       new Handshake(Handshake.Purpose.REQUESTS, 0, Endpoints.NONE, Endpoints.NONE);
 
   private final EventLoop loop;
@@ -23,8 +24,8 @@ final class InitialMapLoader implements ClusterMapLoader.MapHandler {
   private final Consumer<ShardRouter> routerHandler;
   private final ConnectFailureHandler failureHandler;
   private final ClusterMapLoader loader;
-  private final long deadlineNanos;
   private final EventLoop.Timer timer;
+  private @Nullable ShardRouter router;
 
   InitialMapLoader(
       EventLoop loop,
@@ -44,43 +45,46 @@ final class InitialMapLoader implements ClusterMapLoader.MapHandler {
     this.loader =
         new ClusterMapLoader(
             loop, connector, cluster.seeds(), HANDSHAKE, cluster.clusterId(), this);
-    this.deadlineNanos = loop.getMonotonicNanos() + timeoutNanos;
     this.timer = loop.schedule(timeoutNanos, () -> handleFailure(Reason.TIMEOUT));
   }
 
   void start() {
-    loader.sendNextRequest();
+    loader.sendFirstRequests();
   }
 
   @Override
   public void handleMap(NodeAddress sender, Reply.MapReply reply, long serverMicros) {
     timer.cancel();
-    ClusterMap map = reply.map();
-    ShardRouter router = new ShardRouter(loop, connector, map, Endpoints.NONE, cluster.seeds());
-    SeedComparison comparison =
-        new SeedComparison(
-            loop,
-            sender,
-            map,
-            () -> routerHandler.accept(router),
-            (reason, message) -> {
-              // A task, so that a session knows the reason before its requests fail.
-              loop.execute(router::close);
-              failureHandler.handleFailure(reason, message);
-            });
-    router.startSession(serverMicros, reply.minPreferredVersion(), comparison);
-    if (cluster.clusterId() != 0) {
-      routerHandler.accept(router);
-    } else {
-      comparison.start(
-          connector, cluster.seeds(), Math.max(0, deadlineNanos - loop.getMonotonicNanos()));
-    }
+    router = new ShardRouter(loop, connector, reply.map(), Endpoints.NONE, cluster.seeds());
+    router.startSession(serverMicros, reply.minPreferredVersion(), loader);
+    routerHandler.accept(router);
   }
 
   @Override
   public void handleFailure(Reason reason) {
     timer.cancel();
     loader.close();
-    failureHandler.handleFailure(reason, loader.describeErrors());
+    if (router != null) {
+      // A task, so that a session knows the reason before its requests fail.
+      loop.execute(router::close);
+    }
+    String conflict = loader.getSelector().findConflict();
+    String unverified = loader.getSelector().describeUnverifiedAddresses();
+    if (conflict != null) {
+      failureHandler.handleFailure(Reason.CLUSTER_MISMATCH, addRemedy(conflict));
+    } else if (unverified != null) {
+      failureHandler.handleFailure(Reason.UNVERIFIED_CLUSTER, addRemedy(unverified));
+    } else {
+      failureHandler.handleFailure(reason, loader.describeErrors());
+    }
+  }
+
+  private String addRemedy(String problem) {
+    String connectStrings =
+        loader.getSelector().listAnsweringClusterIds().stream()
+            .map(clusterId -> cluster.withClusterId(clusterId).toString())
+            .collect(Collectors.joining(" or "));
+    return "%s. Correct the addresses or, if that is the intended cluster, use the connect string %s"
+        .formatted(problem, connectStrings);
   }
 }

@@ -56,7 +56,7 @@ public final class ShardRouter implements ShardRequester {
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
   private ClusterMap map;
-  private @Nullable SeedComparison seedComparison;
+  private @Nullable ClusterMapLoader initialLoader;
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
   private long initialMinPreferredVersion;
@@ -102,10 +102,10 @@ public final class ShardRouter implements ShardRequester {
         .start();
   }
 
-  /** Completes the router of a client, which then closes {@code comparison} with itself. */
-  void startSession(long serverMicros, long minPreferredVersion, SeedComparison comparison) {
+  /** Completes the router of a client, which then closes {@code loader} with itself. */
+  void startSession(long serverMicros, long minPreferredVersion, ClusterMapLoader loader) {
     initialMinPreferredVersion = minPreferredVersion;
-    seedComparison = comparison;
+    initialLoader = loader;
     clock.addSample(0, serverMicros, loop.getMonotonicNanos());
     refresher.scheduleIdleSearch();
   }
@@ -325,8 +325,8 @@ public final class ShardRouter implements ShardRequester {
   /** Closes the connections after the frames sent so far. Pending and later requests time out. */
   public void close() {
     scope.close();
-    if (seedComparison != null) {
-      seedComparison.close();
+    if (initialLoader != null) {
+      initialLoader.close();
     }
     refresher.close();
     channels.close();

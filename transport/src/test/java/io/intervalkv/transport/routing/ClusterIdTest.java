@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each connect starts at a random seed, so every test makes many. */
 class ClusterIdTest {
@@ -34,12 +34,27 @@ class ClusterIdTest {
 
   @Test
   void refusesSeedsOfTwoClustersAlsoWhileAnotherIsSilent() {
+    moveToOtherCluster(4);
+    silentNodeIds.add(2);
+
+    connectClients(NodeAddress.parseList("node:1,node:2,node:4"), 0, 50);
+
+    verifyMismatches();
+  }
+
+  /** No answer is awaited from a member, so the router may exist before the refusal. */
+  @Test
+  void reportsSecondClusterAtAddressOfMemberAfterOneRoundTrip() {
     moveToOtherCluster(3);
     silentNodeIds.add(2);
 
-    connectClients(cluster.getSeeds(), 0, 50);
+    connectClients(cluster.getSeeds(), 0, 2);
 
+    assertThat(routers)
+        .allMatch(router -> router.getClusterMap().getClusterId() == ScriptedCluster.CLUSTER_ID);
+    routers.clear();
     verifyMismatches();
+    assertThat(cluster.loop.getTaskCount()).isZero();
   }
 
   @Test
@@ -88,13 +103,13 @@ class ClusterIdTest {
   }
 
   @Test
-  void boundsWaitForSilentSeedsAndLeavesNoTimer() {
+  void doesNotWaitForSilentMembersAndLeavesNoTimer() {
     silentNodeIds.add(1);
-    connectClients(cluster.getSeeds(), 0, 130);
+    connectClients(cluster.getSeeds(), 0, 5);
     assertThat(routers).hasSize(CONNECT_COUNT);
 
     silentNodeIds.add(2);
-    connectClients(cluster.getSeeds(), 0, 600);
+    connectClients(cluster.getSeeds(), 0, 5);
     assertThat(routers).hasSize(2 * CONNECT_COUNT);
 
     routers.forEach(ShardRouter::close);
@@ -150,11 +165,26 @@ class ClusterIdTest {
   }
 
   @Test
-  void connectsWhileOneOfThreeSeedsIsANodeThatAnEarlierReleaseRemoved() {
-    removeSecondNode(/* isAddressRecorded= */ false);
-    silentNodeIds.add(2);
+  void refusesAnUnknownSilentSeedAlsoIfMostSeedsAgree() {
+    verifyRefusalOfSilentCluster("node:1,node:2,node:3,node:4");
+  }
 
-    connectClients(NodeAddress.parseList("node:1,node:2,node:3"), 0, 600);
+  /** Like a proxy or a forwarded port, these addresses resolve to no member. */
+  @ParameterizedTest
+  @ValueSource(strings = {"unresolved:1", "unresolved:1,unresolved:2,node:3"})
+  void connectsThroughUnknownAddressesThatAnswer(String seeds) {
+    connectClients(NodeAddress.parseList(seeds), 0, 5);
+
+    assertThat(routers).hasSize(CONNECT_COUNT);
+  }
+
+  @Test
+  void connectsIfOnlyALaterMapListsAStoppedSeed() {
+    cluster.staleMapsByNodeId.put(1, cluster.map);
+    cluster.map = ScriptedCluster.createMap(2, List.of(1, 2, 3, 4), List.of(1, 2, 3));
+    cluster.stopNode(4);
+
+    connectClients(NodeAddress.parseList("node:1,node:2,node:4"), 0, 5);
 
     assertThat(routers).hasSize(CONNECT_COUNT);
   }
@@ -192,17 +222,21 @@ class ClusterIdTest {
     assertThat(failures).hasSize(CONNECT_COUNT).allMatch(failure -> failure.contains(silentSeed));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the client cannot tell a stopped cluster from a stale address or a stopped proxy",
-      withExceptions = AssertionError.class)
-  void refusesAStoppedSeedOfAnotherCluster() {
+  @ParameterizedTest
+  @ValueSource(strings = {"node:1,node:4", "node:1,node:2,node:3,node:4"})
+  void refusesAStoppedSeedOfAnotherClusterAndPrintsAConnectStringThatWorks(String seeds) {
     moveToOtherCluster(4);
     cluster.stopNode(4);
 
-    connectClients(NodeAddress.parseList("node:1,node:4"), 0, 10_100);
+    connectClients(NodeAddress.parseList(seeds), 0, 10_100);
 
     assertThat(routers).isEmpty();
+    assertThat(failures)
+        .hasSize(CONNECT_COUNT)
+        .allMatch(failure -> failure.endsWith(" " + seeds + "?cluster-id=00000000000000c1"));
+
+    connectClients(NodeAddress.parseList(seeds), ScriptedCluster.CLUSTER_ID, 50);
+    assertThat(routers).hasSize(CONNECT_COUNT);
   }
 
   private void verifyRefusalOfSilentCluster(String seeds) {
