@@ -30,6 +30,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 
 - [Cluster formation, placement and failure detection](cluster-formation.md)
 - [Forming a cluster only through `init`](init.md)
+- [A cluster's identity comes from the configuration](cluster-identity.md)
 - [Membership: moving replicas online](membership.md)
 - [How routers learn a new cluster map](map-refresh.md)
 - [More loops on an existing data directory](loop-count.md)

@@ -16,3 +16,5 @@ started empty while its contacts were down, and joined the former cluster. With 
 | Also join if a majority of shard 0's members report the cluster | Not built. While shard 0 lacks its majority, the restart checks of the data shards would still wait |
 
 The node receives the same messages from a former cluster as from the survivors of its own, which need it. Only a cluster id in its flags would separate the two.
+
+[A rule without counts or timeouts](../cluster-identity.md) later replaced this fix, and closed the open cases.

@@ -17,3 +17,5 @@ that an earlier release removed. A string of three addresses with one dead machi
 
 **Open.** A second cluster whose listed nodes refuse connections, or are a silent minority, is still not detected. Refusing those would stop all new clients after the loss of one proxy.
 `refusesAStoppedSeedOfAnotherCluster` is expected to fail.
+
+[A rule without counts or timeouts](../cluster-identity.md) later replaced this fix, and closed the open cases.
