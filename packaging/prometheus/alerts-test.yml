@@ -7,19 +7,20 @@ tests:
   - interval: 20s
     input_series:
       - {series: 'intervalkv_shards{job="intervalkv"}', values: 2x9}
-      - {series: 'intervalkv_replica_leader{job="intervalkv", shard="0"}', values: 1 0 1 0 1 0 1 0 1 0}
-      - {series: 'intervalkv_replica_leader{job="intervalkv", shard="1"}', values: 0 1 0 1 0 1 0 1 0 1}
+      - {series: 'intervalkv_replica_committing{job="intervalkv", shard="0"}', values: 1 0 1 0 1 0 1 0 1 0}
+      - {series: 'intervalkv_replica_committing{job="intervalkv", shard="1"}', values: 0 1 0 1 0 1 0 1 0 1}
     alert_rule_test:
       - {alertname: IntervalKvShardsUnavailable, eval_time: 3m}
   - interval: 1m
     input_series:
       - {series: 'intervalkv_shards{job="intervalkv", instance="a"}', values: 3x5}
       - {series: 'intervalkv_shards{job="intervalkv", instance="b"}', values: 3x5}
-      - {series: 'intervalkv_replica_leader{job="intervalkv", instance="a", shard="0"}', values: 1x5}
-      - {series: 'intervalkv_replica_leader{job="intervalkv", instance="b", shard="0"}', values: 1x5}
-      - {series: 'intervalkv_replica_leader{job="intervalkv", instance="a", shard="1"}', values: 0x5}
+      - {series: 'intervalkv_replica_committing{job="intervalkv", instance="a", shard="0"}', values: 1x5}
+      - {series: 'intervalkv_replica_committing{job="intervalkv", instance="b", shard="0"}', values: 1x5}
+      - {series: 'intervalkv_replica_committing{job="intervalkv", instance="a", shard="1"}', values: 0x5}
+      - {series: 'intervalkv_replica_leader{job="intervalkv", instance="a", shard="1"}', values: 1x5}
       - {series: 'intervalkv_shards{job="intervalkv-ok"}', values: 1x5}
-      - {series: 'intervalkv_replica_leader{job="intervalkv-ok", shard="0"}', values: 1x5}
+      - {series: 'intervalkv_replica_committing{job="intervalkv-ok", shard="0"}', values: 1x5}
     alert_rule_test:
       - {alertname: IntervalKvShardsUnavailable, eval_time: 0m}
       - alertname: IntervalKvShardsUnavailable
@@ -27,7 +28,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: intervalkv, severity: critical}
             exp_annotations:
-              summary: "2 shards have no leader. Run 'intervalkv status'."
+              summary: "2 shards do not commit. Run 'intervalkv status'."
   - interval: 1m
     input_series:
       - {series: 'up{job="intervalkv", instance="a"}', values: 0x5}

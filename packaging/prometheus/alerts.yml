@@ -8,11 +8,11 @@ groups:
         # different times, so a single sample would miss a leader that has just moved.
         expr: |
           max by (job) (intervalkv_shards)
-            - sum by (job) (max by (job, shard) (max_over_time(intervalkv_replica_leader[1m]))) > 0
+            - sum by (job) (max by (job, shard) (max_over_time(intervalkv_replica_committing[1m]))) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} shards have no leader. Run 'intervalkv status'."
+          summary: "{{ $value }} shards do not commit. Run 'intervalkv status'."
       - alert: IntervalKvClusterDown
         expr: |
           count by (job) (up{job=~"intervalkv.*"}) unless on (job) intervalkv_replica_leader

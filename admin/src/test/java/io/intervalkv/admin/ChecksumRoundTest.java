@@ -84,7 +84,11 @@ class ChecksumRoundTest {
     SlowNode(Connection connection, boolean isSilent, ReplicaStatus.Role role) {
       this.connection = connection;
       this.isSilent = isSilent;
-      status.replicas().add(new ReplicaStatus(1, role, 1, 7, 7, 0, 0, List.of(), null));
+      status
+          .replicas()
+          .add(
+              new ReplicaStatus(
+                  1, role, role == ReplicaStatus.Role.LEADER, 1, 7, 7, 0, 0, List.of(), null));
     }
 
     @Override

@@ -50,7 +50,19 @@ class ConvergenceCheckTest {
           nodeId == 2 ? ReplicaDetails.Role.LEADER : ReplicaDetails.Role.FOLLOWER;
       List<ReplicaDetails> replicas =
           Stream.of(0, 1)
-              .map(shardId -> new ReplicaDetails(shardId, role, 1, 1, 1, 0, 0, List.of(), null))
+              .map(
+                  shardId ->
+                      new ReplicaDetails(
+                          shardId,
+                          role,
+                          role == ReplicaDetails.Role.LEADER,
+                          1,
+                          1,
+                          1,
+                          0,
+                          0,
+                          List.of(),
+                          null))
               .toList();
       reports.add(
           new ClusterStatus.NodeReport(

@@ -10,6 +10,7 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,9 +33,12 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
    * The health of one shard.
    *
    * @param leaderNodeId empty if no reachable replica serves as the leader
+   * @param isServing whether the shard commits: its leader reports that, and a majority of its
+   *     replicas has answered, and is neither recovering nor damaged
    * @param replicas those that the map lists, the preferred leader first
    */
-  public record ShardHealth(int shardId, OptionalInt leaderNodeId, List<ReplicaHealth> replicas) {
+  public record ShardHealth(
+      int shardId, OptionalInt leaderNodeId, boolean isServing, List<ReplicaHealth> replicas) {
     /** Counts the replicas that are in contact with the leader and each other, and do not lag. */
     public int healthyReplicaCount() {
       return (int) replicas.stream().filter(ReplicaHealth::isHealthy).count();
@@ -44,16 +48,14 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
       return replicas.size();
     }
 
-    /** Returns whether the shard has a leader, and all its replicas are healthy. */
+    /** Returns whether the shard is serving, and all its replicas are healthy. */
     public boolean isHealthy() {
-      return leaderNodeId.isPresent() && healthyReplicaCount() == replicaCount();
+      return isServing && healthyReplicaCount() == replicaCount();
     }
 
     /** Returns how many more replicas may fail without the loss of the majority. */
     public int getToleratedFailureCount() {
-      return leaderNodeId.isEmpty()
-          ? 0
-          : Math.max(0, healthyReplicaCount() - replicaCount() / 2 - 1);
+      return isServing ? Math.max(0, healthyReplicaCount() - replicaCount() / 2 - 1) : 0;
     }
 
     /**
@@ -148,7 +150,25 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
           new ReplicaHealth(
               node, status == null ? null : status.role(), healthyEndpoints.contains(endpoint)));
     }
-    return new ShardHealth(shard.shardId(), leaderNodeId, replicas);
+    boolean isServing =
+        leaderNodeId.stream().mapToObj(statusesByNodeId::get).anyMatch(ReplicaDetails::isCommitting)
+            && hasWorkingMajority(shard, statusesByNodeId.values());
+    return new ShardHealth(shard.shardId(), leaderNodeId, isServing, replicas);
+  }
+
+  /**
+   * A leader notices the loss of its quorum only after a timeout. A lagging follower counts, since
+   * it may still commit, and so does the target of a move, which votes before the map lists it.
+   */
+  private static boolean hasWorkingMajority(ShardInfo shard, Collection<ReplicaDetails> reports) {
+    long workingCount =
+        reports.stream()
+            .map(ReplicaDetails::role)
+            .filter(
+                role ->
+                    role != ReplicaDetails.Role.RECOVERING && role != ReplicaDetails.Role.DAMAGED)
+            .count();
+    return workingCount > shard.replicas().size() / 2;
   }
 
   private static boolean isCurrent(ReplicaDetails replica, NodeDetails node) {
@@ -198,7 +218,7 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
         && loops.get(loopIndex).unresponsiveNodeIds().contains(Endpoints.getNodeId(peer));
   }
 
-  /** Returns whether every shard has a leader and all its replicas. */
+  /** Returns whether every shard is serving, and all its replicas are healthy. */
   public boolean isHealthy() {
     return getShardHealth().stream().allMatch(ShardHealth::isHealthy);
   }
@@ -219,9 +239,19 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
         .toList();
   }
 
-  /** Returns whether every shard has a serving leader. */
+  /**
+   * Returns the shards, the metadata shard included, that do not commit, with or without a leader.
+   */
+  public List<Integer> getUnavailableShardIds() {
+    return getShardHealth().stream()
+        .filter(shard -> !shard.isServing())
+        .map(ShardHealth::shardId)
+        .toList();
+  }
+
+  /** Returns whether every shard commits. See {@link ShardHealth#isServing}. */
   public boolean isServing() {
-    return getLeaderlessShardIds().isEmpty();
+    return getUnavailableShardIds().isEmpty();
   }
 
   /** Returns how many more nodes, whichever they are, may fail while every shard keeps serving. */

@@ -20,7 +20,18 @@ class ClusterStatusTest extends ScriptedSessionFixture {
           List<ReplicaStatus> replicas =
               IntStream.range(0, 3)
                   .mapToObj(
-                      shardId -> new ReplicaStatus(shardId, role, 1, 1, 1, 0, 0, List.of(), null))
+                      shardId ->
+                          new ReplicaStatus(
+                              shardId,
+                              role,
+                              role == ReplicaStatus.Role.LEADER,
+                              1,
+                              1,
+                              1,
+                              0,
+                              0,
+                              List.of(),
+                              null))
                   .toList();
           call.sendReply(
               new Reply.StatusReply(new NodeStatus(call.nodeId(), List.of(), replicas, Map.of())));

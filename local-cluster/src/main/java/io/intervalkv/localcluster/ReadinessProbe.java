@@ -21,7 +21,7 @@ final class ReadinessProbe implements AutoCloseable {
 
   private final String connectString;
   private @Nullable Database database;
-  private long lastLeaderlessNanos = System.nanoTime();
+  private long lastUnavailableNanos = System.nanoTime();
   private String lastProblem = "no node was contacted";
 
   ReadinessProbe(String connectString) {
@@ -35,9 +35,9 @@ final class ReadinessProbe implements AutoCloseable {
       if (status.isServing()) {
         return isRedundantOrTimedOut(status);
       }
-      lastProblem = "the shards " + status.getLeaderlessShardIds() + " have no leader";
+      lastProblem = "the shards " + status.getUnavailableShardIds() + " do not commit";
     }
-    lastLeaderlessNanos = System.nanoTime();
+    lastUnavailableNanos = System.nanoTime();
     return false;
   }
 
@@ -81,7 +81,7 @@ final class ReadinessProbe implements AutoCloseable {
     if (status.nodes().stream().allMatch(report -> report.status() != null) && status.isHealthy()) {
       return true;
     }
-    if (System.nanoTime() - lastLeaderlessNanos < REDUNDANCY_TIMEOUT.toNanos()) {
+    if (System.nanoTime() - lastUnavailableNanos < REDUNDANCY_TIMEOUT.toNanos()) {
       return false;
     }
     LOGGER.warn("All shards serve, but some replicas do not vote yet. See 'intervalkv status'.");

@@ -197,6 +197,19 @@ final class Leader {
     return context.quorumRules.hasMajority(credentials, context.quorumRules::mayBeCurrent);
   }
 
+  /**
+   * Returns whether a quorum stores new entries. The receiver of a snapshot answers heartbeats, so
+   * a leader can keep its term without such a quorum.
+   */
+  boolean hasAppendQuorum() {
+    return log.getMembership()
+        .isQuorum(
+            voterId -> {
+              FollowerProgress follower = findFollower(voterId);
+              return isActive(voterId) && (follower == null || !follower.isBlockedBySnapshot());
+            });
+  }
+
   private boolean isActive(int voterId) {
     FollowerProgress follower = findFollower(voterId);
     return follower == null

@@ -366,6 +366,12 @@ public final class RaftReplica {
     return leader != null && leader.isAcceptingProposals();
   }
 
+  /** Returns whether this replica leads, and a quorum of the voters stores its new entries. */
+  public boolean hasAppendQuorum() {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.hasAppendQuorum();
+  }
+
   /** Returns whether unapplied or non-durable entries exceed {@code maxBacklogBytes}. */
   public boolean isBacklogged() {
     return log.countBytesAfter(Math.min(log.getAppliedIndex(), log.getDurableIndex()))

@@ -45,6 +45,17 @@ class RestartDuringInstallTest {
     assertThat(receiver.disk.isInstalling).isTrue();
   }
 
+  @Test
+  void hasNoAppendQuorumOfTheLeaderAndTheReceiver() {
+    assertThat(leader.replica.hasAppendQuorum()).isTrue();
+
+    cluster.crashMember(follower, 0);
+    cluster.runFor(5_000);
+
+    assertThat(leader.replica.isAcceptingProposals()).isTrue();
+    assertThat(leader.replica.hasAppendQuorum()).isFalse();
+  }
+
   /** The second restart occurs in a later term than the start of the snapshot. */
   @Test
   void commitsAfterASecondRestart() {

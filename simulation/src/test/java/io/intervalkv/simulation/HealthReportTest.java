@@ -66,10 +66,49 @@ class HealthReportTest {
     assertThat(loadStatus().getShardHealth())
         .extracting(ClusterStatus.ShardHealth::healthyReplicaCount)
         .containsOnly(0);
+    assertThat(loadStatus().getUnavailableShardIds()).contains(1, 2, 3);
 
     machines.forEach(machine -> machine.setDiskLatencyNanos(Duration.ofMillis(1).toNanos()));
     cluster.getScheduler().advanceTime(Duration.ofMinutes(2));
     assertThat(loadStatus().isHealthy()).isTrue();
+  }
+
+  @Test
+  void isNotServingWhileTheDisksOfAllFollowersHang() {
+    startCluster(3, 3);
+    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
+    List<Machine> followers =
+        cluster.getNodes().stream()
+            .filter(node -> !node.equals(leader))
+            .map(SimulatedNode::getMachine)
+            .toList();
+
+    followers.forEach(machine -> machine.setDiskLatencyNanos(Duration.ofSeconds(40).toNanos()));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(7));
+
+    ClusterStatus.ShardHealth shard = loadStatus().getShardHealth().get(1);
+    assertThat(shard.leaderNodeId()).isPresent();
+    assertThat(shard.isServing()).isFalse();
+    assertThat(leader.findReadinessError(shard.leaderNodeId().getAsInt()))
+        .contains("do not commit");
+
+    followers.forEach(machine -> machine.setDiskLatencyNanos(Duration.ofMillis(1).toNanos()));
+    cluster.getScheduler().advanceTime(Duration.ofMinutes(2));
+    assertThat(loadStatus().isHealthy()).isTrue();
+  }
+
+  @Test
+  void isServingWhileAllDisksAreSlow() {
+    startCluster(3, 3);
+    cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().setDiskLatencyNanos(Duration.ofMillis(400).toNanos()));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+
+    for (int sampleIndex = 0; sampleIndex < 50; sampleIndex++) {
+      assertThat(loadStatus().isServing()).isTrue();
+      cluster.getScheduler().advanceTime(Duration.ofMillis(300));
+    }
   }
 
   @Test

@@ -77,7 +77,7 @@ final class MaintenanceScenario implements AutoCloseable {
       // This would never hold if the node had been needed for the majority of a shard.
       waitUntilDone(
           status ->
-              Optional.of("the shards " + status.getLeaderlessShardIds() + " have no leader")
+              Optional.of("the shards " + status.getUnavailableShardIds() + " do not commit")
                   .filter(_ -> !status.isServing()));
       node.start();
       waitForConvergence();

@@ -147,17 +147,21 @@ final class NodeCollector {
                   createShardLabels(shardId), map.getShard(shardId).replicas().size());
             });
     Map<Labels, Integer> leaderFlags = new HashMap<>();
+    Map<Labels, Integer> commitFlags = new HashMap<>();
     long undecidedCount = 0;
     long maxUndecidedMillis = 0;
     for (ReplicaStatus replica : snapshot.status().replicas()) {
       boolean isLeader = replica.role() == ReplicaStatus.Role.LEADER;
       leaderFlags.put(createShardLabels(replica.shardId()), isLeader ? 1 : 0);
+      commitFlags.put(createShardLabels(replica.shardId()), replica.isCommitting() ? 1 : 0);
       undecidedCount += isLeader ? replica.undecidedCount() : 0;
       maxUndecidedMillis = Math.max(maxUndecidedMillis, replica.maxUndecidedMillis());
     }
     metrics.addGauges(
         "replica_healthy", "1 if the replica votes, knows a leader and does not lag.", healthFlags);
     metrics.addGauges("replica_leader", "1 if the replica serves as the leader.", leaderFlags);
+    metrics.addGauges(
+        "replica_committing", "1 if the replica leads, and its shard commits.", commitFlags);
     metrics.addGauges("shard_replicas", "Replicas of the shard in the cluster map.", replicaCounts);
     metrics.addGauge(
         "undecided_votes", "Undecided votes of the node's leaders.", (double) undecidedCount);

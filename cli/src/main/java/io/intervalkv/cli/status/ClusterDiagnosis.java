@@ -39,6 +39,7 @@ final class ClusterDiagnosis {
     DISK_UNCONFIRMED(true),
     REPLICAS_UNHEALTHY(true),
     SHARDS_LEADERLESS(true),
+    SHARDS_STALLED(true),
     SHARDS_DEGRADED(true),
     RESTORE_LOCK(true),
     NO_FAILURE_TOLERATED(false),
@@ -274,9 +275,16 @@ final class ClusterDiagnosis {
 
   private void checkShards() {
     addFinding(Kind.SHARDS_LEADERLESS, "no leader", status.getLeaderlessShardIds());
+    addFinding(
+        Kind.SHARDS_STALLED,
+        "a leader, but no commits",
+        shards.stream()
+            .filter(shard -> shard.leaderNodeId().isPresent() && !shard.isServing())
+            .map(ShardHealth::shardId)
+            .toList());
     Map<String, List<Integer>> shardIdsByState = new TreeMap<>();
     for (ShardHealth shard : shards) {
-      if (shard.leaderNodeId().isPresent() && !shard.isHealthy()) {
+      if (shard.leaderNodeId().isPresent() && shard.healthyReplicaCount() < shard.replicaCount()) {
         shardIdsByState
             .computeIfAbsent(
                 shard.healthyReplicaCount() + " of " + shard.replicaCount() + " replicas healthy",

@@ -7,7 +7,7 @@ enum ServiceState {
   HEALTHY("healthy"),
   DEGRADED("degraded"),
   LOCKED("locked by a restore"),
-  LEADERLESS("not serving");
+  UNAVAILABLE("not serving");
 
   final String description;
 
@@ -17,7 +17,7 @@ enum ServiceState {
 
   static ServiceState computeState(ClusterStatus status) {
     if (!status.isServing()) {
-      return LEADERLESS;
+      return UNAVAILABLE;
     }
     if (IncompleteOperation.findRestoreLock(status).isPresent()) {
       return LOCKED;

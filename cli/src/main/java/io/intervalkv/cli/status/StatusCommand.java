@@ -111,10 +111,12 @@ public final class StatusCommand implements Callable<Integer> {
         switch (state) {
           case HEALTHY, DEGRADED -> "the cluster is not healthy after --wait=" + waitSeconds;
           case LOCKED -> "the cluster refuses applications until its restore is complete";
-          case LEADERLESS ->
+          case UNAVAILABLE ->
               "the shards "
-                  + IdList.abbreviateIds(status.getLeaderlessShardIds())
-                  + " have no leader";
+                  + IdList.abbreviateIds(status.getUnavailableShardIds())
+                  + (status.getUnavailableShardIds().equals(status.getLeaderlessShardIds())
+                      ? " have no leader"
+                      : " do not commit");
         });
     return ExitCode.UNAVAILABLE;
   }

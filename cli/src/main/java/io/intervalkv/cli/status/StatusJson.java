@@ -105,6 +105,7 @@ final class StatusJson {
     fields.addProperty("shard_id", shard.shardId());
     fields.addProperty(
         "leader_node_id", shard.leaderNodeId().isEmpty() ? null : shard.leaderNodeId().getAsInt());
+    fields.addProperty("serving", shard.isServing());
     fields.addProperty("healthy_replica_count", shard.healthyReplicaCount());
     fields.addProperty("replica_count", shard.replicaCount());
     return fields;

@@ -39,7 +39,7 @@ final class StatusSampler {
     return status.getShardHealth().stream()
         .filter(
             shard ->
-                shard.leaderNodeId().isEmpty()
+                !shard.isServing()
                     || shard.replicas().stream().anyMatch(StatusSampler::isUnsettled))
         .map(ClusterStatus.ShardHealth::shardId)
         .collect(Collectors.toSet());

@@ -140,7 +140,9 @@ final class StatusText {
             shard.shardId(),
             shard.leaderNodeId().isEmpty()
                 ? "no leader"
-                : "leader on node " + shard.leaderNodeId().getAsInt(),
+                : "leader on node "
+                    + shard.leaderNodeId().getAsInt()
+                    + (shard.isServing() ? "" : ", no commits"),
             shard.healthyReplicaCount(),
             shard.replicaCount());
   }

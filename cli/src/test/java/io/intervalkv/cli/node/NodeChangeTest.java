@@ -72,7 +72,19 @@ class NodeChangeTest {
         node.nodeId() == leaderId ? ReplicaDetails.Role.LEADER : ReplicaDetails.Role.FOLLOWER;
     List<ReplicaDetails> replicas =
         map.listHostedShards(node.nodeId()).stream()
-            .map(shard -> new ReplicaDetails(shard.shardId(), role, 1, 1, 1, 0, 0, List.of(), null))
+            .map(
+                shard ->
+                    new ReplicaDetails(
+                        shard.shardId(),
+                        role,
+                        role == ReplicaDetails.Role.LEADER,
+                        1,
+                        1,
+                        1,
+                        0,
+                        0,
+                        List.of(),
+                        null))
             .toList();
     List<LoopDetails> loops = List.of(new LoopDetails(1, false, 0, 0, 0, 0, List.of()));
     return new ClusterStatus.NodeReport(

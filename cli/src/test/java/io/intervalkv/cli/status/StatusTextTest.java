@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status of 90 nodes in 3 zones, with 300 shards. */
 class StatusTextTest {
@@ -42,6 +41,7 @@ class StatusTextTest {
       new ArrayList<>(
           IntStream.rangeClosed(0, SHARD_COUNT).mapToObj(StatusTextTest::createShard).toList());
   private final Set<Integer> stoppedNodeIds = new HashSet<>();
+  private final Set<Integer> stalledNodeIds = new HashSet<>();
   private final Map<Integer, ReplicaDetails.Role> rolesByNodeId = new HashMap<>();
   private final Map<Integer, LoopDetails> loopsByNodeId = new HashMap<>();
 
@@ -147,15 +147,31 @@ class StatusTextTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a shard counts as serving if it has a leader",
-      withExceptions = AssertionError.class)
   void isNotServingBesideADeadReplicaAndASnapshotInstall() {
     stoppedNodeIds.add(2);
     rolesByNodeId.put(3, ReplicaDetails.Role.RECOVERING);
 
     assertThat(StatusJson.createJson(createStatus(), List.of()).get("serving").getAsBoolean())
         .isFalse();
+  }
+
+  @Test
+  void isNotServingIfALeaderReportsThatItDoesNotCommit() {
+    stalledNodeIds.add(1);
+
+    assertThat(formatLines())
+        .contains(
+            "cluster 0000000000000001: not serving, 90 nodes, 300 data shards",
+            "tolerated failure count 0, tolerated zone failure count 0")
+        .anyMatch(line -> line.startsWith("problem: a leader, but no commits in 11 of 301 shards"));
+  }
+
+  @Test
+  void isServingWhileLaggingFollowersCommit() {
+    rolesByNodeId.put(2, ReplicaDetails.Role.LAGGING);
+    rolesByNodeId.put(3, ReplicaDetails.Role.LAGGING);
+
+    assertThat(ServiceState.computeState(createStatus())).isEqualTo(ServiceState.DEGRADED);
   }
 
   @Test
@@ -208,6 +224,7 @@ class StatusTextTest {
             new ReplicaDetails(
                 shard.shardId(),
                 rolesByNodeId.getOrDefault(nodeId, role),
+                role == ReplicaDetails.Role.LEADER && !stalledNodeIds.contains(nodeId),
                 1,
                 1,
                 1,

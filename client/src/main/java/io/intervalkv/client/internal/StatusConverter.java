@@ -57,6 +57,7 @@ final class StatusConverter {
     return new ReplicaDetails(
         replica.shardId(),
         convertRole(replica.role()),
+        replica.isCommitting(),
         replica.term(),
         replica.commitIndex(),
         replica.appliedIndex(),

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one replica.
  *
+ * @param isCommitting whether it serves as the leader, a quorum stores its entries, and no entry
+ *     has waited for seconds to be committed and applied
  * @param undecidedCount votes in the applied log that have no decision
  * @param maxUndecidedMillis the longest time from a vote to its decision, or to now, among votes
  *     that were undecided on this replica in the last 5 seconds; 0 unless it is the leader
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaDetails(
     int shardId,
     Role role,
+    boolean isCommitting,
     long term,
     long commitIndex,
     long appliedIndex,

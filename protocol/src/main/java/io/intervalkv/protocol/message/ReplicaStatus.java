@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of one replica.
  *
+ * @param isCommitting whether it serves as the leader, a quorum stores its entries, and no entry
+ *     has waited for seconds to be committed and applied
  * @param undecidedCount votes in the applied log that have no decision
  * @param maxUndecidedMillis the longest time from a vote to its decision, or to now, among votes
  *     that were undecided on this replica in the last 5 seconds; 0 unless it is the leader
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record ReplicaStatus(
     int shardId,
     Role role,
+    boolean isCommitting,
     long term,
     long commitIndex,
     long appliedIndex,
@@ -52,6 +55,7 @@ public record ReplicaStatus(
     return new ReplicaStatus(
         shardId,
         role,
+        isCommitting,
         term,
         commitIndex,
         appliedIndex,
@@ -65,6 +69,7 @@ public record ReplicaStatus(
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(shardId);
     writer.writeEnum(role);
+    writer.writeBoolean(isCommitting);
     writer.writeVarLong(term);
     writer.writeVarLong(commitIndex);
     writer.writeVarLong(appliedIndex);
@@ -78,6 +83,7 @@ public record ReplicaStatus(
     return new ReplicaStatus(
         reader.readVarInt(),
         reader.readEnum(Role.values()),
+        reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),

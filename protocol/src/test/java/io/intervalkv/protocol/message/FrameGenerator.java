@@ -206,6 +206,7 @@ public final class FrameGenerator {
     return new ReplicaStatus(
         generateInt(),
         selectConstant(ReplicaStatus.Role.values()),
+        random.nextBoolean(),
         generateLong(),
         generateLong(),
         generateLong(),

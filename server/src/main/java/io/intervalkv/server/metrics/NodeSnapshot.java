@@ -74,6 +74,15 @@ public record NodeSnapshot(
     if (status.loops().stream().anyMatch(LoopStatus::isStopping)) {
       return "the node is stopping";
     }
+    List<Integer> stalledShardIds =
+        status.replicas().stream()
+            .filter(
+                replica -> replica.role() == ReplicaStatus.Role.LEADER && !replica.isCommitting())
+            .map(ReplicaStatus::shardId)
+            .toList();
+    if (!stalledShardIds.isEmpty()) {
+      return "the node leads shards that do not commit: " + stalledShardIds;
+    }
     Map<ReplicaStatus.Role, List<Integer>> shardIdsByRole = new TreeMap<>();
     getMemberRoles()
         .forEach(
