@@ -20,6 +20,7 @@ send the same bytes, and so do a former cluster and the survivors of a node's ow
 
 A client therefore asks up to eight addresses at once, and awaits no member. A second cluster among the replies still closes the session. A node acts on a
 selection only at its next poll, 100 ms later, so it has the other answers to the first poll by then. Both only add refusals; the guarantee rests on neither.
+With real processes, and a second cluster at the address of a stopped member, 20 of 20 `put` commands, 5 of 5 proxies and 3 of 3 joining nodes exited with the mismatch.
 
 ## What verifies an address
 
