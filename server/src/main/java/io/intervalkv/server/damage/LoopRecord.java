@@ -56,7 +56,7 @@ public final class LoopRecord implements StateStore.PositionRecorder {
 
   /** Records that a loop of version 0.1.0, which had no such file, has a log. Blocks. */
   public static void createForExistingLog(StorageDirectory nodeDirectory, int loopIndex) {
-    if (!nodeDirectory.listFiles().contains(formatName(loopIndex))) {
+    if (!hasFile(nodeDirectory, loopIndex)) {
       new AtomicFile(nodeDirectory, formatName(loopIndex), FORMAT).writeContent(_ -> {});
     }
   }
@@ -67,9 +67,24 @@ public final class LoopRecord implements StateStore.PositionRecorder {
    */
   public static Map<Integer, AppliedPosition> readFlushedPositions(
       StorageDirectory nodeDirectory, ClusterMap map, int endpoint) {
+    Map<Integer, AppliedPosition> positions =
+        readAllPositions(nodeDirectory, Endpoints.getLoopIndex(endpoint));
+    positions
+        .keySet()
+        .retainAll(
+            map.listAllShards().stream()
+                .filter(shard -> shard.replicas().contains(endpoint))
+                .map(ShardInfo::shardId)
+                .toList());
+    return positions;
+  }
+
+  /** Returns all recorded positions by shard id. Blocks, and modifies nothing. */
+  static Map<Integer, AppliedPosition> readAllPositions(
+      StorageDirectory nodeDirectory, int loopIndex) {
     Map<Integer, AppliedPosition> positions = new TreeMap<>();
     try {
-      new AtomicFile(nodeDirectory, formatName(Endpoints.getLoopIndex(endpoint)), FORMAT)
+      new AtomicFile(nodeDirectory, formatName(loopIndex), FORMAT)
           .readContent(
               reader -> {
                 decodePositions(reader, positions);
@@ -79,14 +94,12 @@ public final class LoopRecord implements StateStore.PositionRecorder {
     } catch (CorruptStorageException _) {
       // The loop reports that when it loads the record.
     }
-    positions
-        .keySet()
-        .retainAll(
-            map.listAllShards().stream()
-                .filter(shard -> shard.replicas().contains(endpoint))
-                .map(ShardInfo::shardId)
-                .toList());
     return positions;
+  }
+
+  /** Blocks. */
+  static boolean hasFile(StorageDirectory nodeDirectory, int loopIndex) {
+    return nodeDirectory.listFiles().contains(formatName(loopIndex));
   }
 
   private static String formatName(int loopIndex) {

@@ -3,6 +3,7 @@ package io.intervalkv.server.runtime;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.file.PrivateFiles;
 import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.server.damage.LoopCheck;
 import io.intervalkv.server.damage.LoopRecord;
 import io.intervalkv.server.damage.LoopRecovery;
 import io.intervalkv.server.formation.KnownCluster;
@@ -20,6 +21,8 @@ import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import io.intervalkv.storage.state.StateCheck;
+import io.intervalkv.storage.wal.LogCheck;
+import io.intervalkv.storage.wal.LogSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -161,7 +164,8 @@ final class DataDirectory implements AutoCloseable {
    * Checks the directory against {@code config} without modifying it.
    *
    * @return the loop count that the node must run with
-   * @throws CorruptStorageException if the record is lost, or a log that cannot be rebuilt
+   * @throws CorruptStorageException if the record is lost, or a log or a state that cannot be
+   *     rebuilt
    */
   int verifyContent(NodeConfig config, int processLoopCount) {
     Optional<NodeRecord> storedRecord = NodeRecordFile.readRecord(openNodeDirectory());
@@ -192,14 +196,39 @@ final class DataDirectory implements AutoCloseable {
             ? LoopCounts.selectForMember(processLoopCount, record, this::hasSpaceForCopy)
             : config.loopCount();
     SettingsCheck.verifyRecord(record, config.cluster(), config.describeNode(loopCount));
-    for (int loopIndex = 0; loopIndex < storedLoopCount; loopIndex++) {
-      if (!Files.isDirectory(getLogPath(loopIndex))
-          && record.requireCluster().founding().settings().replicationFactor()
-              < LoopRecovery.MIN_LOG_REBUILD_REPLICA_COUNT) {
-        throw createIncompleteException(getLogPath(loopIndex) + " is missing");
+    if (record.requireCluster().founding().settings().replicationFactor()
+        < LoopRecovery.MIN_LOG_REBUILD_REPLICA_COUNT) {
+      for (int loopIndex = 0; loopIndex < storedLoopCount; loopIndex++) {
+        verifyLoop(record, loopIndex, config.tuning().log());
       }
     }
     return loopCount;
+  }
+
+  /**
+   * Refuses the damage that no other replica can repair. All loops pass this check before the node
+   * upgrades any file, so the release that wrote a refused directory can still open it.
+   */
+  private void verifyLoop(NodeRecord record, int loopIndex, LogSettings settings) {
+    if (!Files.isDirectory(getLogPath(loopIndex))) {
+      throw createIncompleteException(getLogPath(loopIndex) + " is missing");
+    }
+    LoopCheck check =
+        new LoopCheck(
+            openNodeDirectory(),
+            record.requireCluster().map(),
+            Endpoints.createEndpoint(record.nodeId(), loopIndex));
+    try {
+      RocksDbDirectory.readMetadata(
+          path.resolve(LOOP_PREFIX + loopIndex),
+          createStateCheck(loopIndex),
+          check::addStoredReplicas);
+    } catch (CorruptStorageException exception) {
+      if (!isStateRebuildable()) {
+        throw exception;
+      }
+    }
+    LogCheck.verifyLog(openLogDirectory(loopIndex), settings, check);
   }
 
   private static boolean hasLoopData(Path loopPath) {
@@ -339,10 +368,21 @@ final class DataDirectory implements AutoCloseable {
   }
 
   ReplaceableEngine openEngine(int loopIndex, RocksDbResources resources) {
-    boolean isRebuildable =
-        findCluster()
-            .filter(cluster -> cluster.founding().settings().replicationFactor() == 1)
-            .isEmpty();
+    return new ReplaceableEngine(
+        new RocksDbDirectory(
+            path.resolve(LOOP_PREFIX + loopIndex),
+            resources,
+            isStateRebuildable(),
+            createStateCheck(loopIndex)));
+  }
+
+  private boolean isStateRebuildable() {
+    return findCluster()
+        .filter(cluster -> cluster.founding().settings().replicationFactor() == 1)
+        .isEmpty();
+  }
+
+  private StateCheck createStateCheck(int loopIndex) {
     Map<Integer, AppliedPosition> flushedPositions =
         NodeRecordFile.readIntactRecord(openNodeDirectory())
             .filter(record -> record.cluster() != null)
@@ -353,12 +393,7 @@ final class DataDirectory implements AutoCloseable {
                         record.requireCluster().map(),
                         Endpoints.createEndpoint(record.nodeId(), loopIndex)))
             .orElse(Map.of());
-    return new ReplaceableEngine(
-        new RocksDbDirectory(
-            path.resolve(LOOP_PREFIX + loopIndex),
-            resources,
-            isRebuildable,
-            new StateCheck(flushedPositions)));
+    return new StateCheck(flushedPositions);
   }
 
   private Path getLogPath(int loopIndex) {

@@ -114,12 +114,10 @@ class NodeServerTest {
     }
 
     NodeConfig config = cluster.createConfig(1, cluster.getSettings(), TestCluster.LOOP_COUNT);
-    try (NodeServer server =
-        NodeServer.start(config, cluster.getAddress(1), cluster.getDirectory(1))) {
-      assertThat(server.awaitTermination().orElseThrow())
-          .hasCauseInstanceOf(CorruptStorageException.class)
-          .hasMessageContaining("replication factor 1");
-    }
+    assertThatThrownBy(
+            () -> NodeServer.start(config, cluster.getAddress(1), cluster.getDirectory(1)))
+        .hasCauseInstanceOf(CorruptStorageException.class)
+        .hasMessageContaining("replication factor 1");
     expectedContents.forEach((segment, bytes) -> assertThat(segment).hasBinaryContent(bytes));
   }
 

@@ -1,8 +1,10 @@
 package io.intervalkv.storage.state;
 
 import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.LogPosition;
 import io.intervalkv.storage.engine.ContentCheck;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param flushedPositions by shard id, from the {@link StateStore.PositionRecorder}
  */
 public record StateCheck(Map<Integer, AppliedPosition> flushedPositions) implements ContentCheck {
+  /** Returns the applied position that the engine holds for {@code shardId}. */
+  public static Optional<LogPosition> readPosition(
+      Function<byte[], byte @Nullable []> metadata, int shardId) {
+    return Optional.ofNullable(metadata.apply(ReplicaKeys.createPositionKey(shardId)))
+        .map(stored -> PositionFormat.decodePosition(stored).position());
+  }
+
   /** The format version is the first entry of a new store, and the last one of a rewrite. */
   @Override
   public boolean isPartialCopy(Function<byte[], byte @Nullable []> metadata) {
@@ -21,9 +30,7 @@ public record StateCheck(Map<Integer, AppliedPosition> flushedPositions) impleme
   @Override
   public @Nullable String findLostFlush(Function<byte[], byte @Nullable []> metadata) {
     for (Map.Entry<Integer, AppliedPosition> entry : flushedPositions.entrySet()) {
-      byte[] stored = metadata.apply(ReplicaKeys.createPositionKey(entry.getKey()));
-      long storedIndex =
-          stored == null ? 0 : PositionFormat.decodePosition(stored).position().index();
+      long storedIndex = readPosition(metadata, entry.getKey()).map(LogPosition::index).orElse(0L);
       long flushedIndex = entry.getValue().position().index();
       if (storedIndex < flushedIndex) {
         return "shard %d is at index %d, but was flushed through index %d"

@@ -1,9 +1,7 @@
 package io.intervalkv.storage.wal;
 
-import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,20 +9,23 @@ import org.slf4j.LoggerFactory;
 /**
  * A batch with one flipped bit, which its checksum locates. In the last batch, or outside an entry,
  * that bit could otherwise cost the logs of all groups. Blocking.
+ *
+ * <p>Other damage has the syndrome of one bit in 1 of 512 batches of 1 MiB. The checksums of the
+ * entries have the polynomial of the batch's, so only the second checksum proves a correction.
  */
 final class BitCorrection {
   private static final Logger LOGGER = LoggerFactory.getLogger(BitCorrection.class);
   private static final int REFLECTED_CRC32C_POLYNOMIAL = 0x82F63B78;
 
-  /** No damaged sector fits inside a smaller entry. */
-  private static final int MIN_SECTOR_BYTES = 512;
-
   private final Segment segment;
   private final BatchFormat.Batch batch;
   private final long correctedOffset;
   private final byte correctedByte;
+  private final boolean isProven;
 
-  private BitCorrection(Segment segment, long fileOffset, byte[] bytes, int correctedIndex) {
+  private BitCorrection(
+      Segment segment, long fileOffset, byte[] bytes, int correctedIndex, boolean isProven) {
+    this.isProven = isProven;
     this.segment = segment;
     this.batch = BatchFormat.decodeBatch(bytes, 0);
     this.correctedOffset = fileOffset + correctedIndex;
@@ -32,13 +33,10 @@ final class BitCorrection {
   }
 
   /**
-   * Returns null unless one bit makes the batch at {@code fileOffset} and its entries valid.
-   *
-   * @param canRebuildGroups whether other replicas can replace an entry whose correction is
-   *     uncertain
+   * Returns null unless one bit makes the batch at {@code fileOffset} valid, and no checksum
+   * refutes that bit.
    */
-  static @Nullable BitCorrection findCorrection(
-      Segment segment, long fileOffset, boolean canRebuildGroups) {
+  static @Nullable BitCorrection findCorrection(Segment segment, long fileOffset) {
     long remainingBytes = segment.initialFileBytes - fileOffset;
     if (remainingBytes < BatchFormat.HEADER_BYTES) {
       return null;
@@ -56,13 +54,35 @@ final class BitCorrection {
         ByteBuffer corrected = ByteBuffer.wrap(bytes);
         if (correctedIndex >= 0
             && corrected.getInt(BatchFormat.RECORD_BYTES_OFFSET) == recordBytes
-            && corrected.getLong(BatchFormat.SALT_OFFSET) == segment.salt
-            && isCorrectionAccepted(bytes, correctedIndex, canRebuildGroups)) {
-          return new BitCorrection(segment, fileOffset, bytes, correctedIndex);
+            && corrected.getLong(BatchFormat.SALT_OFFSET) == segment.salt) {
+          return checkCorrection(segment, fileOffset, bytes, correctedIndex);
         }
       }
     }
     return null;
+  }
+
+  /** Returns null if a checksum refutes the correction of {@code bytes}. */
+  private static @Nullable BitCorrection checkCorrection(
+      Segment segment, long fileOffset, byte[] bytes, int correctedIndex) {
+    LogState state = replayRecords(bytes);
+    if (state == null) {
+      return null;
+    }
+    int recordBytes = ByteBuffer.wrap(bytes).getInt(BatchFormat.RECORD_BYTES_OFFSET);
+    int checksumOffset = BatchFormat.HEADER_BYTES + recordBytes - Integer.BYTES;
+    boolean hasSecondChecksum = state.secondChecksum.isPresent();
+    if (hasSecondChecksum
+        && state.secondChecksum.getAsInt()
+            != LogRecords.computeSecondChecksum(bytes, checksumOffset)) {
+      return null;
+    }
+    return new BitCorrection(segment, fileOffset, bytes, correctedIndex, hasSecondChecksum);
+  }
+
+  /** Returns false if the batch has no second checksum. Its records must not be used then. */
+  boolean isProven() {
+    return isProven;
   }
 
   BatchFormat.Batch getBatch() {
@@ -121,46 +141,23 @@ final class BitCorrection {
     return ByteBuffer.wrap(bytes).getInt(0) ^ BatchFormat.computeChecksum(bytes, 0, bytes.length);
   }
 
-  /**
-   * Other damage has the syndrome of one bit in 1 of 512 batches of 1 MiB. An entry's checksum has
-   * the batch's polynomial, so it refutes no correction whose bit and damage both lie inside it.
-   */
-  private static boolean isCorrectionAccepted(
-      byte[] bytes, int correctedIndex, boolean canRebuildGroups) {
-    BinaryReader records = BatchFormat.decodeBatch(bytes, 0).records();
-    int checksumOffset = BatchFormat.HEADER_BYTES + records.getRemainingBytes() - Integer.BYTES;
+  /** Returns the state after the records of the batch, or null if they or an entry are damaged. */
+  private static @Nullable LogState replayRecords(byte[] bytes) {
     LogState state = new LogState();
-    AtomicBoolean needsSecondChecksum = new AtomicBoolean();
     try {
       LogRecords.replayRecords(
-          records,
+          BatchFormat.decodeBatch(bytes, 0).records(),
           BatchFormat.HEADER_BYTES,
           state,
           (offset, recordSize) -> {
             if (!LogRecords.hasValidChecksum(bytes, (int) offset, recordSize)) {
               throw new MalformedDataException("the entry at offset " + offset + " is damaged");
             }
-            if (offset <= correctedIndex && correctedIndex < offset + recordSize) {
-              needsSecondChecksum.set(
-                  recordSize > MIN_SECTOR_BYTES
-                      && (canRebuildGroups || hasZeroedSector(bytes, (int) offset, recordSize)));
-            }
             return true;
           });
     } catch (MalformedDataException _) {
-      return false;
+      return null;
     }
-    return state.secondChecksum.isPresent()
-        ? state.secondChecksum.getAsInt() == LogRecords.computeSecondChecksum(bytes, checksumOffset)
-        : !needsSecondChecksum.get();
-  }
-
-  /** An unreadable or unwritten sector reads as zeros. A false correction may lie inside it. */
-  private static boolean hasZeroedSector(byte[] bytes, int offset, int length) {
-    int zeroCount = 0;
-    for (int index = offset; index < offset + length && zeroCount < MIN_SECTOR_BYTES / 2; index++) {
-      zeroCount = bytes[index] == 0 ? zeroCount + 1 : 0;
-    }
-    return zeroCount == MIN_SECTOR_BYTES / 2;
+    return state;
   }
 }

@@ -121,12 +121,25 @@ final class LogRecovery {
   }
 
   private @Nullable Batch correctBatch(Segment segment, long fileOffset) {
-    BitCorrection correction = BitCorrection.findCorrection(segment, fileOffset, canRebuildGroups);
-    if (correction == null) {
-      return null;
+    BitCorrection correction = BitCorrection.findCorrection(segment, fileOffset);
+    if (correction != null && correction.isProven()) {
+      corrections.add(correction);
+      return correction.getBatch();
     }
-    corrections.add(correction);
-    return correction.getBatch();
+    // Releases without a second checksum wrote no end record, which would tell damage from a torn
+    // write. A torn write rarely has the syndrome of one bit. Without other replicas, no batch of
+    // those releases is discarded.
+    SegmentReader reader = new SegmentReader(segment.file, segment.initialFileBytes);
+    if (lastSequence >= end.syncedSequence()
+        && (correction != null
+            || (segment.isOutdated && BatchFormat.readSalt(reader, fileOffset) == segment.salt))) {
+      pendingError =
+          new CorruptStorageException(
+              segment.path,
+              "the batch at offset %d is invalid, and an earlier release may have acknowledged it"
+                  .formatted(fileOffset));
+    }
+    return null;
   }
 
   /** Handles whatever is missing before the valid batch at {@code fileOffset}. */
@@ -241,6 +254,8 @@ final class LogRecovery {
       segment.isDamaged = true;
       recordGap(new CorruptStorageException(segment.path, exception));
     }
+    // Where other replicas exist, an early release would make those that lag need snapshots.
+    segment.isOutdated |= !canRebuildGroups && state.secondChecksum.isEmpty();
     lastSequence = batch.sequence();
     segment.batchBytes += segment.alignSize(batch.sizeBytes());
   }

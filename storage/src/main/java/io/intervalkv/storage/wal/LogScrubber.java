@@ -40,6 +40,11 @@ public final class LogScrubber {
     return chain.hasDamagedSegment();
   }
 
+  /** Returns whether a damaged or an outdated segment has yet to be released. */
+  public boolean isSegmentReleaseDue() {
+    return chain.isSegmentReleaseDue();
+  }
+
   /** Returns the count of segments in which damage was found since the log was opened. */
   public int getDamageCount() {
     return chain.getDamageCount();
@@ -73,7 +78,7 @@ public final class LogScrubber {
             }
           }
           if (chain.listSegments().getLast().isDamaged
-              || (hasDamagedSegment() && chain.listSegments().getLast().batchBytes == 0)) {
+              || (isSegmentReleaseDue() && chain.listSegments().getLast().batchBytes == 0)) {
             // An idle log would never write the checkpoint that the release needs.
             batchWriter.run();
           }

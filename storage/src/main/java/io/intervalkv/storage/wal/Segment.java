@@ -41,6 +41,12 @@ final class Segment {
   /** If true, the segment gets no further batch, and is released as soon as the state allows. */
   boolean isDamaged;
 
+  /**
+   * If true, the segment is released as soon as the state allows, because one flipped bit in it
+   * would stop the node: its batches have no second checksum, and no replica can replace them.
+   */
+  boolean isOutdated;
+
   Segment(
       long number,
       long salt,
@@ -57,6 +63,10 @@ final class Segment {
     this.file = file;
     this.headerError = headerError;
     this.initialFileBytes = file.getSizeBytes();
+  }
+
+  boolean isReleaseDue() {
+    return isDamaged || isOutdated;
   }
 
   /** Returns the space that a batch or a header of {@code sizeBytes} takes. */

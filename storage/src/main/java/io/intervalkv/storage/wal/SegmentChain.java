@@ -108,6 +108,10 @@ final class SegmentChain {
     return false;
   }
 
+  boolean isSegmentReleaseDue() {
+    return segments.stream().anyMatch(Segment::isReleaseDue);
+  }
+
   /** Loses nothing if all entries that the state lacks are also in memory. */
   void markDamaged(Segment segment, RuntimeException cause) {
     if (segment.equals(nextSegment)) {
@@ -153,7 +157,7 @@ final class SegmentChain {
       Segment segment = segments.get(index);
       retainedBytes += segment.getFileBytes();
       // The first batch of the oldest remaining segment must be durable: it holds the checkpoint.
-      if ((retainedBytes >= minRetainedBytes || segments.get(index - 1).isDamaged)
+      if ((retainedBytes >= minRetainedBytes || segments.get(index - 1).isReleaseDue())
           && segment.startAddress < durableAddress) {
         return segment.startAddress;
       }

@@ -16,11 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,7 +99,7 @@ public final class WriteAheadLog implements AutoCloseable {
     recovery.replaySegments(files);
     List<Segment> usedSegments = recovery.getUsedSegments();
     Map<Integer, LogPosition> appliedPositions =
-        selectAppliedPositions(host, recovery.getGapError());
+        LogCheck.selectAppliedPositions(state, files, host, recovery.getGapError());
     hasUnverifiedTail = !recovery.isEndVerified() && !files.listSegmentNumbers().isEmpty();
 
     recovery.writeCorrections();
@@ -134,45 +130,6 @@ public final class WriteAheadLog implements AutoCloseable {
           recoverGroup(applied.getKey(), applied.getValue(), remainingLoadedBytes);
     }
     endRecord.openFile(recovery.getLastSequence(), storedEnd);
-  }
-
-  /** Returns the applied position of each group, and reports those whose entries are incomplete. */
-  private Map<Integer, LogPosition> selectAppliedPositions(
-      RecoveryHost host, @Nullable CorruptStorageException gapError) {
-    CorruptStorageException error = gapError;
-    if (host.isLogExpected() && files.listSegmentNumbers().isEmpty()) {
-      error =
-          new CorruptStorageException(
-              files.describeManifest(), "all segments of the log are missing");
-    }
-    boolean hasGap = error != null;
-    Set<Integer> hostedGroupIds = host.getGroupIds();
-    hostedGroupIds.forEach(state::getOrCreateGroup);
-    Map<Integer, LogPosition> appliedPositions = new TreeMap<>();
-    Set<Integer> lostGroupIds = new TreeSet<>();
-    for (int groupId : state.groups.keySet()) {
-      GroupLog group = state.getOrCreateGroup(groupId);
-      LogPosition applied = host.selectAppliedPosition(groupId, group.getBaseIndex());
-      appliedPositions.put(groupId, applied);
-      if (group.getBaseIndex() > applied.index() || (hasGap && !group.isEndKnown)) {
-        if (hostedGroupIds.contains(groupId)) {
-          lostGroupIds.add(groupId);
-        }
-        if (error == null) {
-          error =
-              new CorruptStorageException(
-                  files.describeManifest(),
-                  "group %d is applied through index %d, but its log starts after index %d"
-                      .formatted(groupId, applied.index(), group.getBaseIndex()));
-        }
-      }
-    }
-    if (error != null && !lostGroupIds.isEmpty()) {
-      host.recordLoss(lostGroupIds, error);
-    } else if (gapError != null) {
-      LOGGER.warn("{}. No replica needs the missing records", gapError.getMessage());
-    }
-    return appliedPositions;
   }
 
   /**

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Distinguishes one flipped bit from other damage with the same CRC-32C syndrome. */
 class BitCorrectionTest {
@@ -61,21 +60,29 @@ class BitCorrectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,20000,50", "false,400,50", "false,20000,2", "false,20000,23"})
-  void correctsOneBit(boolean hasSecondChecksum, int payloadBytes, int offsetInBatch) {
-    LogEntry entry = writeBatch(payloadBytes, hasSecondChecksum);
+  @CsvSource({"20000,50", "400,50", "20000,2", "20000,6", "20000,23"})
+  void correctsOneBit(int payloadBytes, int offsetInBatch) {
+    LogEntry entry = writeBatch(payloadBytes, /* hasSecondChecksum= */ true);
     directory.flipBit(getSegmentName(), BATCH_OFFSET + offsetInBatch, 3);
 
-    assertSameEntries(recoverEntries(), List.of(entry));
-    assertThat(lostGroupIds).isEmpty();
+    assertSameEntries(recoverEntriesWithoutReplicas(), List.of(entry));
   }
 
-  @Test
-  void correctsLargeEntryWithoutASecondChecksumIfItCannotBeRebuilt() {
-    LogEntry entry = writeBatch(LARGE_PAYLOAD_BYTES, /* hasSecondChecksum= */ false);
-    directory.flipBit(getSegmentName(), BATCH_OFFSET + PAYLOAD_OFFSET, 3);
+  /** The releases without a second checksum wrote no end record. */
+  @ParameterizedTest
+  @CsvSource({"20000,50,true", "20000,50,false", "400,50,true", "400,50,false", "400,2,false"})
+  void refusesOneBitWithoutASecondChecksum(
+      int payloadBytes, int offsetInBatch, boolean hasEndRecord) {
+    writeBatch(payloadBytes, /* hasSecondChecksum= */ false);
+    if (!hasEndRecord) {
+      directory.deleteFile(EndRecordFile.NAME);
+    }
+    directory.flipBit(getSegmentName(), BATCH_OFFSET + offsetInBatch, 3);
 
-    assertSameEntries(recoverEntriesWithoutReplicas(), List.of(entry));
+    assertThatThrownBy(this::recoverEntriesWithoutReplicas)
+        .isInstanceOf(CorruptStorageException.class);
+    assertThat(recoverEntries()).isEmpty();
+    assertThat(lostGroupIds).containsExactly(GROUP_ID);
   }
 
   @ParameterizedTest
@@ -95,12 +102,10 @@ class BitCorrectionTest {
         .isInstanceOf(CorruptStorageException.class);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Without a second checksum or a replica, nothing tells this damage from one bit",
-      withExceptions = AssertionError.class)
-  void refusesAnyOtherDamageWithoutASecondChecksumIfItCannotBeRebuilt() {
-    writeBatch(LARGE_PAYLOAD_BYTES, /* hasSecondChecksum= */ false);
+  @ParameterizedTest
+  @ValueSource(ints = {400, LARGE_PAYLOAD_BYTES})
+  void refusesAnyOtherDamageWithoutASecondChecksumIfItCannotBeRebuilt(int payloadBytes) {
+    writeBatch(payloadBytes, /* hasSecondChecksum= */ false);
     injectDamageWithTheSyndromeOfOneBit();
 
     assertThatThrownBy(this::recoverEntriesWithoutReplicas)
@@ -108,22 +113,10 @@ class BitCorrectionTest {
   }
 
   @Test
-  void correctsSmallEntryOfZerosWithoutASecondChecksumIfItCannotBeRebuilt() {
-    assertCorrectedBesideZeros(400);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Without a second checksum, the zeros of a value look like a damaged sector",
-      withExceptions = CorruptStorageException.class)
-  void correctsLargeEntryOfZerosWithoutASecondChecksumIfItCannotBeRebuilt() {
-    assertCorrectedBesideZeros(LARGE_PAYLOAD_BYTES);
-  }
-
-  private void assertCorrectedBesideZeros(int payloadBytes) {
-    LogEntry entry = createEntry(1, 1, payloadBytes);
+  void correctsLargeEntryOfZeros() {
+    LogEntry entry = createEntry(1, 1, LARGE_PAYLOAD_BYTES);
     Arrays.fill(entry.payload(), (byte) 0);
-    writeBatch(entry, /* hasSecondChecksum= */ false);
+    writeBatch(entry, /* hasSecondChecksum= */ true);
     directory.flipBit(getSegmentName(), BATCH_OFFSET + PAYLOAD_OFFSET, 3);
 
     assertSameEntries(recoverEntriesWithoutReplicas(), List.of(entry));

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -36,6 +37,17 @@ final class DatabaseVerifier {
    * @throws CorruptStorageException if the database must not be opened for writing
    */
   static void verifyDatabase(Path directory, ContentCheck check) {
+    verifyDatabase(directory, check, _ -> {});
+  }
+
+  /**
+   * Also passes the lookup of the metadata to {@code metadataReader}, unless the directory has no
+   * database. It is called again after a correction.
+   */
+  static void verifyDatabase(
+      Path directory,
+      ContentCheck check,
+      Consumer<Function<byte[], byte @Nullable []>> metadataReader) {
     List<String> names = LocalDirectory.openDirectory(directory).listFiles();
     Set<String> dataFiles = selectDataFiles(names.stream().map(name -> "/" + name));
     if (!names.contains(RocksDbEngine.CURRENT_FILE_NAME)) {
@@ -49,13 +61,17 @@ final class DatabaseVerifier {
     BitFlipCorrector corrector = new BitFlipCorrector();
     boolean isVerified = false;
     while (!isVerified) {
-      isVerified = tryVerifyContent(directory, dataFiles, check, corrector);
+      isVerified = tryVerifyContent(directory, dataFiles, check, metadataReader, corrector);
     }
   }
 
   /** Returns false if it has corrected a flipped bit in a table that {@code check} reads. */
   private static boolean tryVerifyContent(
-      Path directory, Set<String> dataFiles, ContentCheck check, BitFlipCorrector corrector) {
+      Path directory,
+      Set<String> dataFiles,
+      ContentCheck check,
+      Consumer<Function<byte[], byte @Nullable []>> metadataReader,
+      BitFlipCorrector corrector) {
     List<ColumnFamilyHandle> families = new ArrayList<>();
     try (Options options =
             new Options().setParanoidChecks(false).setMaxOpenFiles(MIN_OPEN_FILE_COUNT);
@@ -71,6 +87,7 @@ final class DatabaseVerifier {
                 families)) {
       try {
         verifyContent(directory, database, dataFiles, check);
+        metadataReader.accept(createLookup(directory, database));
         return true;
       } catch (CorruptStorageException exception) {
         if (corrector.correctAnyTable(database.getLiveFilesMetaData(), exception.toString())) {
@@ -88,14 +105,7 @@ final class DatabaseVerifier {
       throws RocksDBException {
     Set<String> liveFiles =
         selectDataFiles(database.getLiveFiles(/* flushMemtable= */ false).files.stream());
-    Function<byte[], byte @Nullable []> metadata =
-        key -> {
-          try {
-            return database.get(key);
-          } catch (RocksDBException exception) {
-            throw RocksDbEngine.translateException(directory, "read", exception);
-          }
-        };
+    Function<byte[], byte @Nullable []> metadata = createLookup(directory, database);
     if (!liveFiles.isEmpty() && isProvablyPartial(check, metadata)) {
       throw new CorruptStorageException(
           directory.toString(), "it is the partial copy of a repair that did not finish");
@@ -112,6 +122,17 @@ final class DatabaseVerifier {
       throw new CorruptStorageException(
           ManifestFormat.findManifest(directory).toString(), "it has lost records: " + problem);
     }
+  }
+
+  private static Function<byte[], byte @Nullable []> createLookup(
+      Path directory, RocksDB database) {
+    return key -> {
+      try {
+        return database.get(key);
+      } catch (RocksDBException exception) {
+        throw RocksDbEngine.translateException(directory, "read", exception);
+      }
+    };
   }
 
   /** The store reports a damaged table itself, and may correct it. */

@@ -9,8 +9,11 @@ import io.intervalkv.storage.file.local.LocalDirectory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -70,7 +73,7 @@ public final class RocksDbDirectory implements EngineDirectory {
     List<Path> databases =
         listGenerations(LocalDirectory.openDirectory(path)).stream()
             .sorted()
-            .filter(number -> Files.notExists(path.resolve(formatName(number) + MARKER_SUFFIX)))
+            .filter(number -> isComplete(path, number))
             .map(number -> path.resolve(formatName(number)))
             .filter(database -> !listRegularFiles(database).isEmpty())
             .toList();
@@ -84,6 +87,27 @@ public final class RocksDbDirectory implements EngineDirectory {
         .filter(Files::isDirectory)
         .flatMap(database -> LocalDirectory.openDirectory(database).listFiles().stream())
         .anyMatch(name -> name.endsWith(".sst"));
+  }
+
+  /**
+   * Verifies the current database in the loop directory {@code path} without opening it for
+   * writing, and passes the lookup of its metadata to {@code metadataReader}, if it exists.
+   *
+   * @throws CorruptStorageException if the database or the metadata that is read is damaged
+   */
+  public static void readMetadata(
+      Path path, ContentCheck check, Consumer<Function<byte[], byte @Nullable []>> metadataReader) {
+    NativeLibrary.loadLibrary();
+    listGenerations(LocalDirectory.openDirectory(path)).stream()
+        .filter(number -> isComplete(path, number))
+        .max(Comparator.naturalOrder())
+        .map(number -> path.resolve(formatName(number)))
+        .filter(Files::isDirectory)
+        .ifPresent(database -> DatabaseVerifier.verifyDatabase(database, check, metadataReader));
+  }
+
+  private static boolean isComplete(Path path, int generation) {
+    return Files.notExists(path.resolve(formatName(generation) + MARKER_SUFFIX));
   }
 
   @Override
