@@ -20,16 +20,19 @@ final class LocalAdmission {
   private final TermState termState;
   private Credential.Recovering recovering;
   private Credential.@Nullable Admitted admitted;
-
-  // The term and the commit index when this process was admitted.
-  private long admissionTerm;
-  private long admissionCommitIndex;
+  private AdmissionHistory history = new AdmissionHistory();
 
   LocalAdmission(int memberId, RaftLog log, TermState termState, long token) {
     this.memberId = memberId;
     this.log = log;
     this.termState = termState;
     recovering = new Credential.Recovering(token, 0, false, List.of());
+    history.recordStart(token);
+  }
+
+  void continueHistory(AdmissionHistory processHistory) {
+    history = processHistory;
+    history.recordStart(getToken());
   }
 
   Credential getCredential() {
@@ -62,11 +65,10 @@ final class LocalAdmission {
   /** See {@link RaftReplica#isReplacedBy}. */
   boolean isReplacedBy(Membership membership, LogPosition lastPosition, long commitIndex) {
     // A log without this process's admission names a predecessor.
-    boolean hasAdmission =
-        commitIndex >= admissionCommitIndex
-            || (lastPosition.term() >= admissionTerm
-                && lastPosition.index() >= admissionCommitIndex);
-    return hasAdmission && hasSuccessor(membership);
+    return history.isInLog(lastPosition, commitIndex)
+        && (isRecovering()
+            ? history.isOfOtherProcess(membership.findAdmission(memberId))
+            : hasSuccessor(membership));
   }
 
   /** Requires that {@code membership} is from a log with this process's admission. */
@@ -95,8 +97,7 @@ final class LocalAdmission {
         && termState.isDurable()) {
       admitted = new Credential.Admitted(admission.incarnation());
       recovering = new Credential.Recovering(getToken(), recovering.diskId(), true, List.of());
-      admissionTerm = termState.getTerm();
-      admissionCommitIndex = log.getCommitIndex();
+      history.recordAdmission(termState.getTerm(), log.getCommitIndex());
       return Change.ADMITTED;
     }
     return Change.NONE;

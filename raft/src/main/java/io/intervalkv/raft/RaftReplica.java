@@ -276,6 +276,11 @@ public final class RaftReplica {
         context.memberId, new Credential.Recovering(0, diskId, true, List.of()));
   }
 
+  /** Extends {@link #isReplacedBy} to earlier starts in this process. Call it before any input. */
+  public void continueHistory(AdmissionHistory history) {
+    context.admission.continueHistory(history);
+  }
+
   /**
    * Returns whether the log of another member admits another process after this one. This process
    * then counts in no quorum with that member, and the host must stop it.

@@ -15,14 +15,16 @@ import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A machine is restored with its memory after a commit that only it and {@code holder} have. The
@@ -33,7 +35,9 @@ class MemoryRestoreTest {
   private static final long PROCESS_SEED = 5;
   private static final Duration SNAPSHOT_AGE = Duration.ofSeconds(20);
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(8);
-  private static final String RESTART_EVENT = "node.restarted_after_restore";
+  private static final Duration SHORT_PAUSE = Duration.ofMillis(4500);
+  private static final Duration LONG_PAUSE = Duration.ofMillis(5001);
+  private static final String RESTART_EVENT = "node.restarted_after_pause";
 
   private final SimulatedCluster cluster =
       SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(3, 1));
@@ -52,43 +56,124 @@ class MemoryRestoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,true", "true,false", "false,true"})
-  void keepsCommitIfAPeerOrTheClockShowsTheRestore(boolean isWitnessed, boolean isClockRestored) {
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void keepsCommitAfterARestore(boolean isWitnessed, boolean isClockRestored) {
     restoreAfterCommit(isWitnessed, isClockRestored);
-    assertThat(cluster.getScheduler().getTrace().getCount(RESTART_EVENT)).isEqualTo(1);
+    assertThat(countRestarts()).isEqualTo(1);
+  }
+
+  /** An allowance for the drift during the partition would exceed the age of the snapshot. */
+  @Test
+  void keepsCommitAfterARestoreAtTheEndOfALongPartition() {
+    Partition partition = isolateNode(restored, outsider);
+    cluster.getScheduler().advanceTime(Duration.ofMinutes(10));
+    cluster
+        .getScheduler()
+        .schedule(
+            OBSERVATION_PERIOD.plusSeconds(1).toNanos(),
+            () -> cluster.getNetwork().removePartition(partition));
+
+    restoreAfterCommit(/* isWitnessed= */ false, /* isClockRestored= */ true);
+    assertThat(countRestarts()).isEqualTo(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a witness or a clock, a restore looks like a pause of the process",
-      withExceptions = AssertionError.class)
-  void keepsCommitIfNothingShowsTheRestore() {
-    restoreAfterCommit(/* isWitnessed= */ false, /* isClockRestored= */ false);
+  void keepsAdmissionThroughShortPauses() {
+    holder.cutPower();
+    for (int count = 0; count < 3; count++) {
+      restored.pause(SHORT_PAUSE);
+      cluster.getScheduler().advanceTime(SHORT_PAUSE.plusMillis(1));
+    }
+    verifyAndChangeValue();
+    assertThat(countRestarts()).isZero();
   }
 
   @Test
-  void keepsAdmissionOfPausedProcess() {
+  void keepsAdmissionWhileOnlyTheLoopsAreStalled() {
     holder.cutPower();
     restored.getLoops().forEach(loop -> loop.pause(SNAPSHOT_AGE));
     cluster.getScheduler().advanceTime(SNAPSHOT_AGE);
     verifyAndChangeValue();
+    assertThat(countRestarts()).isZero();
+  }
+
+  @Test
+  void keepsAdmissionAfterAJumpOfTheWallClock() {
+    holder.cutPower();
+    restored.getMachine().setClockOffsetMicros(TimeUnit.HOURS.toMicros(1));
+    outsider.getMachine().setClockOffsetMicros(TimeUnit.HOURS.toMicros(1));
+    cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
+    assertThat(countRestarts()).isZero();
+  }
+
+  @Test
+  void sendsNothingBetweenALongPauseAndTheRestart() {
+    restored.pause(LONG_PAUSE);
+    cluster.getScheduler().advanceTime(LONG_PAUSE.minusMillis(1));
+    List<Frame> frames = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.source().equals(restored.getMachine()) && countRestarts() == 0) {
+                frames.add(frame);
+              }
+            });
+    cluster.waitUntil("the restart", () -> countRestarts() == 1);
+    assertThat(frames).isEmpty();
+  }
+
+  @Test
+  void servesWithoutAConfirmationAfterALongPauseOfAllNodes() {
+    cluster.getNodes().forEach(node -> node.pause(LONG_PAUSE));
+    cluster.getScheduler().advanceTime(LONG_PAUSE);
+    verifyAndChangeValue();
+    assertThat(countRestarts()).isEqualTo(3);
+  }
+
+  @Test
+  void waitsForAConfirmationAfterALongPauseBesideADeadNode() {
+    holder.cutPower();
+    restored.pause(LONG_PAUSE);
+    cluster.waitUntil("the request for a confirmation", restored::isConfirmationRequired);
+    cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
+    assertThat(cluster.findLeader(1)).isEmpty();
+
+    restored.confirmDisk();
+    verifyAndChangeValue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsProcessThatWasReplacedDuringALongPause(boolean isClone) {
+    for (SimulatedNode original : List.of(restored, outsider)) {
+      original.pause(SNAPSHOT_AGE);
+      SimulatedNode replacement =
+          cluster.startDuplicate(
+              original, isClone ? original.getDisk().copyBlocks() : original.createEmptyDisk());
+      cluster.waitUntil("the admission", replacement::isRecovered);
+      cluster.waitUntil("the first process to stop", original::isReplaced);
+      cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
+      assertThat(replacement.isRecovered()).isTrue();
+    }
+    assertThat(countRestarts()).isEqualTo(2);
   }
 
   @Test
   void restartsNoPeerOfANodeWhoseClockJumpsDuringAPause() {
     cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
-    restored.getLoops().forEach(loop -> loop.pause(SNAPSHOT_AGE));
+    restored.pause(SNAPSHOT_AGE);
     cluster.getScheduler().advanceTime(SNAPSHOT_AGE.minusMillis(1));
     restored.getLoops().forEach(loop -> loop.rewindMonotonicClock(SNAPSHOT_AGE.negated()));
     cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
 
-    assertThat(cluster.getScheduler().getTrace().getCount(RESTART_EVENT)).isZero();
+    assertThat(countRestarts()).as("the restarts, of the paused node only").isEqualTo(1);
     holder.cutPower();
     verifyAndChangeValue();
   }
 
   @Test
-  void acceptsNoWitnessThatWasRestoredWithTheNode() {
+  void restartsTwoNodesThatWereRestoredTogether() {
     Scheduler scheduler = new Scheduler(1, new Trace(null));
     SimulatedCluster twoZones =
         new SimulatedCluster(scheduler, ClusterConfiguration.DEFAULT.withSize(3, 1));
@@ -103,7 +188,7 @@ class MemoryRestoreTest {
     scheduler.advanceTime(OBSERVATION_PERIOD);
 
     var loops = restoredNodes.stream().flatMap(node -> node.getLoops().stream()).toList();
-    loops.forEach(loop -> loop.pause(SNAPSHOT_AGE));
+    restoredNodes.forEach(node -> node.pause(SNAPSHOT_AGE));
     scheduler.advanceTime(SNAPSHOT_AGE.minusMillis(1));
     loops.forEach(loop -> loop.rewindMonotonicClock(SNAPSHOT_AGE.minusMillis(1)));
     scheduler.advanceTime(OBSERVATION_PERIOD);
@@ -119,7 +204,7 @@ class MemoryRestoreTest {
     cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
 
     long restoreNanos = cluster.getScheduler().getNowNanos() + SNAPSHOT_AGE.toNanos();
-    restored.getLoops().forEach(loop -> loop.pause(SNAPSHOT_AGE));
+    restored.pause(SNAPSHOT_AGE);
     Partition isolation = isolateNode(restored, holder, outsider);
     cluster.getNetwork().resetConnections(restored.getMachine());
     SimulatedNode continuation =
@@ -150,6 +235,10 @@ class MemoryRestoreTest {
     holder.start();
     cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
     verifyAndChangeValue();
+  }
+
+  private long countRestarts() {
+    return cluster.getScheduler().getTrace().getCount(RESTART_EVENT);
   }
 
   private FrameRule holdMessages(

@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
+import io.intervalkv.server.restart.AdmissionHistories;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ final class HostedReplicas {
   private final NodeTuning tuning;
   private final ClusterMap foundingMap;
   private final LoopStorage storage;
+  private final AdmissionHistories admissionHistories;
   private final List<ReplicaDriver> replicas = new ArrayList<>();
   private final Set<Integer> deletingShardIds = new HashSet<>();
 
@@ -34,11 +36,13 @@ final class HostedReplicas {
       ReplicaEnvironment environment,
       NodeTuning tuning,
       ClusterMap foundingMap,
-      LoopStorage storage) {
+      LoopStorage storage,
+      AdmissionHistories admissionHistories) {
     this.environment = environment;
     this.tuning = tuning;
     this.foundingMap = foundingMap;
     this.storage = storage;
+    this.admissionHistories = admissionHistories;
   }
 
   List<ReplicaDriver> getReplicas() {
@@ -96,7 +100,8 @@ final class HostedReplicas {
                 tuning.snapshot(),
                 tuning.failureDetection()),
             foundingMap.getShard(shardId),
-            storage.openReplica(shard));
+            storage.openReplica(shard),
+            admissionHistories.getHistory(environment.getEndpoint(), shardId));
     replicas.add(replica);
     if (shardId >= replicasByShardId.length) {
       replicasByShardId = Arrays.copyOf(replicasByShardId, shardId + 1);

@@ -116,7 +116,9 @@ final class LoopRuntime
     peerMonitor.setVoteBudgetBytes(tuning.requestLimits().maxUnansweredBytes());
     this.snapshotScheduler =
         new SnapshotScheduler(tuning.snapshot(), tuning.membership().snapshotBytesPerSecond());
-    this.hostedReplicas = new HostedReplicas(this, tuning, cluster.founding().map(), storage);
+    this.hostedReplicas =
+        new HostedReplicas(
+            this, tuning, cluster.founding().map(), storage, resources.admissionHistories());
     this.replicas = hostedReplicas.getReplicas();
     this.healthReporter =
         new HealthReporter(this, replicas, tuning.membership().rebuildDelay(), node::isReachable);

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.peer.SchedulingProbe;
+import io.intervalkv.server.restart.AdmissionHistories;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.StateExecutors;
@@ -24,6 +25,7 @@ public interface NodeEnvironment {
    * @param logWriteExecutor writes and syncs the write-ahead log
    * @param stateExecutors its background executor also opens the storage, reads the log, prepares
    *     log segments and writes the node directory
+   * @param admissionHistories the same for all nodes that this process starts on one directory
    */
   record LoopResources(
       EventLoop eventLoop,
@@ -31,7 +33,8 @@ public interface NodeEnvironment {
       BlockingExecutor logWriteExecutor,
       StateExecutors stateExecutors,
       StorageDirectory logDirectory,
-      ReplaceableEngine engine) {}
+      ReplaceableEngine engine,
+      AdmissionHistories admissionHistories) {}
 
   /** Returns the resources of each loop, by loop index. */
   List<LoopResources> getLoops();

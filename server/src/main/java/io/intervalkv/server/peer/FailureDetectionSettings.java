@@ -3,7 +3,7 @@ package io.intervalkv.server.peer;
 import java.time.Duration;
 
 /**
- * Timeouts between nodes. No safety property depends on them.
+ * Timeouts between nodes. Only the detection of a restored machine depends on them for its safety.
  *
  * @param tickInterval how often replicas check their timers, and peers exchange pings
  * @param minElectionTimeout the election timeout for a peer with short and steady delays
@@ -174,6 +174,14 @@ public record FailureDetectionSettings(
   boolean isMuchSlower(long delayNanos, long otherDelayNanos) {
     return delayNanos > thresholds.slowDelay.toNanos()
         && delayNanos / thresholds.slowRatio > otherDelayNanos;
+  }
+
+  /**
+   * Returns the longest time that a process may miss and keep its votes. It exceeds {@code
+   * connectionTimeout}, so a pause through which the peers stay connected restarts nothing.
+   */
+  public long getMaxPauseNanos() {
+    return connectionTimeout.toNanos() * 5 / 4;
   }
 
   /** Returns the tick interval of an idle loop: a multiple of {@code tickInterval}. */

@@ -73,7 +73,10 @@ public final class Peer {
     this.inquiry = new AdmissionInquiry(loop.getMonotonicNanos());
     this.rollbackDetector =
         new RollbackDetector(
-            monitor.getIncarnation(), Endpoints.formatEndpoint(endpoint), loop.getMonotonicNanos());
+            monitor.getIncarnation(),
+            Endpoints.formatEndpoint(endpoint),
+            loop.getMonotonicNanos(),
+            settings.getMaxPauseNanos());
 
     this.control = createChannel(Handshake.Purpose.CONTROL);
     this.replication = createChannel(Handshake.Purpose.REPLICATION);
@@ -92,16 +95,6 @@ public final class Peer {
     PeerChannel.Listener listener =
         new PeerChannel.Listener() {
           @Override
-          public boolean verifyPing(PeerFrame.Ping ping) {
-            return rollbackDetector.verifyPing(
-                ping,
-                monitor.listWitnesses(endpoint).stream()
-                    .map(peer -> peer.rollbackDetector)
-                    .toList(),
-                loop.getMonotonicNanos());
-          }
-
-          @Override
           public void handleFrame(PeerFrame frame) {
             if (frame instanceof PeerFrame.ShardFrame || frame instanceof PeerFrame.DiskFrame) {
               monitor.deliverFrame(Peer.this, frame);
@@ -110,6 +103,7 @@ public final class Peer {
             } else if (frame instanceof PeerFrame.BlockedPortConfirmation) {
               confirmationExpiryNanos = computeExpiryNanos();
             } else if (frame instanceof PeerFrame.Ping ping) {
+              rollbackDetector.verifyPing(ping, loop.getMonotonicNanos());
               (isControl ? replication : control).retainIncarnation(ping.incarnation());
               if (!isControl) {
                 lastReplicationPingSentNanos = ping.sentNanos();
@@ -290,6 +284,7 @@ public final class Peer {
     replication.disconnect();
     inquiry.close();
     portProbe.resetAttempts();
+    rollbackDetector.discardClockSample();
     control.closeContender();
     replication.closeContender();
     isReachable = false;
@@ -364,7 +359,7 @@ public final class Peer {
     if (ping.incarnation() == incarnation && ping.sentNanos() <= lastPingSentNanos) {
       return;
     }
-    rollbackDetector.recordPing(ping, loop.getMonotonicNanos());
+    rollbackDetector.recordPing(ping);
     replicationProbe.handleEcho(
         ping.replicationEchoNanos(),
         Math.min(detector.getNanosSinceLastPing(), settings.tickInterval().toNanos()));

@@ -22,12 +22,6 @@ final class PeerChannel {
 
   /** Receives the events of a channel. */
   interface Listener {
-    /**
-     * Returns whether {@code ping} establishes its connection. Until then, only pings are sent on
-     * it.
-     */
-    boolean verifyPing(PeerFrame.Ping ping);
-
     void handleFrame(PeerFrame frame);
 
     void handleClose(String reason, boolean isRefused);
@@ -65,7 +59,9 @@ final class PeerChannel {
     this.listener = listener;
   }
 
-  /** Returns whether the present connection has delivered a ping. */
+  /**
+   * Returns whether the present connection has delivered a ping. Until then, it carries only pings.
+   */
   boolean isEstablished() {
     return isEstablished;
   }
@@ -180,12 +176,10 @@ final class PeerChannel {
   private void deliverFrame(PeerFrame frame) {
     hasActivity = true;
     if (frame instanceof PeerFrame.Ping ping) {
-      isEstablished = isEstablished || listener.verifyPing(ping);
+      isEstablished = true;
       incarnation = ping.incarnation();
     }
-    if (isEstablished || incarnation == 0) {
-      listener.handleFrame(frame);
-    }
+    listener.handleFrame(frame);
   }
 
   private ConnectionListener createConnectionListener() {

@@ -2,7 +2,6 @@ package io.intervalkv.server.peer;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
-import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
@@ -23,9 +22,6 @@ import java.util.function.Function;
 public final class PeerMonitor {
   /** A congestion counts this long, because admission empties the queues from time to time. */
   private static final long CONGESTION_NANOS = 1_000_000_000;
-
-  private static final List<Function<NodeInfo, Object>> FAILURE_DOMAINS =
-      List.of(NodeInfo::nodeId, node -> node.address().getMachineName(), NodeInfo::zone);
 
   private final EventLoop loop;
   private final Connector connector;
@@ -105,28 +101,6 @@ public final class PeerMonitor {
 
   long getVoteBudgetBytesPerPeer() {
     return voteBudgetBytes / Math.max(1, activePeers.size());
-  }
-
-  /**
-   * Returns the peers whose clocks can show that the clock of {@code peerEndpoint} has jumped. One
-   * that shares a node, a machine or a zone with this loop, but not with that peer, may instead
-   * have been restored together with this loop.
-   */
-  List<Peer> listWitnesses(int peerEndpoint) {
-    return activePeers.stream()
-        .filter(witness -> witness.getEndpoint() != peerEndpoint)
-        .filter(
-            witness ->
-                FAILURE_DOMAINS.stream()
-                    .allMatch(
-                        domain ->
-                            !isLocalDomain(domain, witness.getEndpoint())
-                                || isLocalDomain(domain, peerEndpoint)))
-        .toList();
-  }
-
-  private boolean isLocalDomain(Function<NodeInfo, Object> domain, int endpoint) {
-    return domain.apply(map.getHost(endpoint)).equals(domain.apply(map.getHost(localEndpoint)));
   }
 
   /**

@@ -1,26 +1,19 @@
 package io.intervalkv.server.peer;
 
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Finds out from one peer's pings that this machine was restored from a snapshot with its memory.
- * Such a process is still admitted, but has forgotten votes and entries. It cannot continue the TCP
- * connections that were used after the snapshot, so the first ping of each connection is checked.
+ * Such a process is still admitted, but has forgotten votes and entries. If its monotonic clock was
+ * restored too, the {@link PauseDetector} sees no gap, and only a peer can show the lost time.
+ *
+ * <p>A restored machine cannot continue a TCP connection that was used after the snapshot, and a
+ * new connection carries no vote before a ping on it has passed {@link #verifyPing}.
  */
 final class RollbackDetector {
-  private static final long TOLERATED_CLOCK_LOSS_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** Monotonic clocks may differ by this fraction of their rate; chrony slews by up to 1/12. */
-  private static final int TOLERATED_DRIFT_DIVISOR = 8;
-
-  /** Four tick intervals of an idle loop. */
-  private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  private static final long NO_TIME = Long.MAX_VALUE;
-
   private final long localIncarnation;
   private final String peerName;
+  private final long maxPauseNanos;
 
   /** Advances only with a received ping, so it stands still until the peer has answered. */
   private long receiveCount;
@@ -35,19 +28,17 @@ final class RollbackDetector {
   /** 0 without a sample. */
   private long sampleLocalNanos;
 
-  /** The local time since which no ping has shown a loss of the local clock. */
-  private long agreementStartNanos = NO_TIME;
-
-  /** The local time of the first unaccepted ping that has shown such a loss. */
-  private long disagreementStartNanos = NO_TIME;
-
   /**
    * @param initialCount the start of the count of received pings; only its differences matter
+   * @param maxPauseNanos the tolerated loss against the peer's clock. It has no allowance for
+   *     drift, because that would hide a longer rollback after a longer partition. A peer whose own
+   *     clock jumps by more restarts before it sends a ping.
    */
-  RollbackDetector(long localIncarnation, String peerName, long initialCount) {
+  RollbackDetector(long localIncarnation, String peerName, long initialCount, long maxPauseNanos) {
     this.localIncarnation = localIncarnation;
     this.peerName = peerName;
     this.receiveCount = initialCount;
+    this.maxPauseNanos = maxPauseNanos;
   }
 
   PeerFrame.PingCounts createCounts() {
@@ -55,14 +46,12 @@ final class RollbackDetector {
   }
 
   /**
-   * Precedes {@link #recordPing} for the first ping of a connection. Returns false while it is
-   * unknown whether the local clock has lost time or the peer's has jumped.
+   * Must precede any other use of {@code ping}.
    *
-   * @param witnesses the detectors of all peers
    * @throws MachineRestoredException if the peer remembers a later state of this process, or has
-   *     run for a time that this machine has not, unless a witness contradicts that
+   *     run for a time that this machine has not
    */
-  boolean verifyPing(PeerFrame.Ping ping, List<RollbackDetector> witnesses, long nowNanos) {
+  void verifyPing(PeerFrame.Ping ping, long nowNanos) {
     PeerFrame.PingCounts counts = ping.counts();
     if (counts.witnessedIncarnation() == localIncarnation
         && counts.witnessedCount() > receiveCount) {
@@ -70,49 +59,23 @@ final class RollbackDetector {
           "%s has seen this process receive %d pings that it does not remember"
               .formatted(peerName, counts.witnessedCount() - receiveCount));
     }
-    if (!hasSample(ping) || !showsClockLoss(ping, nowNanos)) {
-      return true;
+    long lostNanos = ping.sentNanos() - samplePeerNanos - (nowNanos - sampleLocalNanos);
+    if (ping.incarnation() == peerIncarnation
+        && sampleLocalNanos != 0
+        && lostNanos > maxPauseNanos) {
+      throw new MachineRestoredException(
+          "the monotonic clock has lost %d ms against that of %s"
+              .formatted(TimeUnit.NANOSECONDS.toMillis(lostNanos), peerName));
     }
-    disagreementStartNanos = Math.min(disagreementStartNanos, nowNanos);
-    for (RollbackDetector witness : witnesses) {
-      if (witness.agreementStartNanos <= sampleLocalNanos
-          && witness.sampleLocalNanos != 0
-          && witness.sampleLocalNanos >= disagreementStartNanos) {
-        return true;
-      }
-    }
-    if (nowNanos - disagreementStartNanos < WITNESS_TIMEOUT_NANOS) {
-      return false;
-    }
-    throw new MachineRestoredException(
-        "the monotonic clock has lost %d ms against that of %s"
-            .formatted(TimeUnit.NANOSECONDS.toMillis(computeLostNanos(ping, nowNanos)), peerName));
-  }
-
-  private boolean hasSample(PeerFrame.Ping ping) {
-    return ping.incarnation() == peerIncarnation && sampleLocalNanos != 0;
-  }
-
-  private long computeLostNanos(PeerFrame.Ping ping, long nowNanos) {
-    return ping.sentNanos() - samplePeerNanos - (nowNanos - sampleLocalNanos);
-  }
-
-  private boolean showsClockLoss(PeerFrame.Ping ping, long nowNanos) {
-    return computeLostNanos(ping, nowNanos)
-        > TOLERATED_CLOCK_LOSS_NANOS + (nowNanos - sampleLocalNanos) / TOLERATED_DRIFT_DIVISOR;
   }
 
   /** Requires that the pings of one incarnation come in the order in which they were sent. */
-  void recordPing(PeerFrame.Ping ping, long nowNanos) {
+  void recordPing(PeerFrame.Ping ping) {
     receiveCount++;
-    disagreementStartNanos = NO_TIME;
-    if (!hasSample(ping) || showsClockLoss(ping, nowNanos)) {
-      agreementStartNanos = nowNanos;
-    }
     if (ping.incarnation() != peerIncarnation) {
       peerIncarnation = ping.incarnation();
       peerReceiveCount = Long.MIN_VALUE;
-      sampleLocalNanos = 0;
+      discardClockSample();
     }
     // A restored peer sends a lower count before it has seen the evidence.
     peerReceiveCount = Math.max(peerReceiveCount, ping.counts().receiveCount());
@@ -120,5 +83,10 @@ final class RollbackDetector {
       samplePeerNanos = ping.sentNanos();
       sampleLocalNanos = ping.echoNanos();
     }
+  }
+
+  /** Stops the comparison with a former peer, whose clock may drift for months until it returns. */
+  void discardClockSample() {
+    sampleLocalNanos = 0;
   }
 }

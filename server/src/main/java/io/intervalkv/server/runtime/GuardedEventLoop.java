@@ -16,15 +16,15 @@ final class GuardedEventLoop implements EventLoop {
   private static final long MAX_INLINE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private final NettyEventLoop delegate;
-  private final StopSignal stopSignal;
+  private final TaskGuard guard;
 
   // Written under the loop's lock. A thread without it can never read itself from inlineThread.
   private final ArrayDeque<Runnable> inlineTasks = new ArrayDeque<>();
   private @Nullable Thread inlineThread;
 
-  GuardedEventLoop(NettyEventLoop delegate, StopSignal stopSignal) {
+  GuardedEventLoop(NettyEventLoop delegate, TaskGuard guard) {
     this.delegate = delegate;
-    this.stopSignal = stopSignal;
+    this.guard = guard;
   }
 
   @Override
@@ -87,7 +87,7 @@ final class GuardedEventLoop implements EventLoop {
       }
     } catch (Throwable error) {
       // At once, because the loop must not handle any input after the error.
-      stopSignal.reportFailure(error);
+      guard.reportFailure(error);
     }
     inlineThread = null;
     inlineTasks.forEach(delegate::execute);
@@ -106,7 +106,7 @@ final class GuardedEventLoop implements EventLoop {
 
   private Runnable guardTask(Runnable task) {
     return () -> {
-      if (!stopSignal.isStopping()) {
+      if (guard.admitTask()) {
         task.run();
       }
     };

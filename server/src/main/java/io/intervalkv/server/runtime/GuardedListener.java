@@ -9,23 +9,23 @@ import io.intervalkv.transport.ConnectionListener;
  */
 final class GuardedListener implements ConnectionListener {
   private final ConnectionListener delegate;
-  private final StopSignal stopSignal;
+  private final TaskGuard guard;
 
-  GuardedListener(ConnectionListener delegate, StopSignal stopSignal) {
+  GuardedListener(ConnectionListener delegate, TaskGuard guard) {
     this.delegate = delegate;
-    this.stopSignal = stopSignal;
+    this.guard = guard;
   }
 
   @Override
   public void handleFrame(BinaryReader frame) {
-    if (!stopSignal.isStopping()) {
+    if (guard.admitTask()) {
       delegate.handleFrame(frame);
     }
   }
 
   @Override
   public void handleClose(String reason, boolean isRefused) {
-    if (!stopSignal.isStopping()) {
+    if (guard.admitTask()) {
       delegate.handleClose(reason, isRefused);
     }
   }

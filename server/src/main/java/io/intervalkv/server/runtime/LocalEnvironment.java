@@ -6,13 +6,16 @@ import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.NodeEnvironment;
+import io.intervalkv.server.peer.PauseDetector;
 import io.intervalkv.server.peer.SchedulingProbe;
+import io.intervalkv.server.restart.AdmissionHistories;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.StateExecutors;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.netty.ConnectionLimits;
 import io.intervalkv.transport.netty.LoopGroup;
@@ -41,7 +44,7 @@ final class LocalEnvironment implements NodeEnvironment {
   private final ConnectionLimits connectionLimits;
   private final @Nullable TlsDirectory tls;
   private final DataDirectory directory;
-  private final StopSignal stopSignal;
+  private final TaskGuard guard;
   private final List<LoopResources> loops = new ArrayList<>();
   private final LoopGroup loopGroup = new LoopGroup();
   private final List<NettyEventLoop> nettyLoops = new ArrayList<>();
@@ -55,22 +58,27 @@ final class LocalEnvironment implements NodeEnvironment {
       ConnectionLimits connectionLimits,
       @Nullable TlsDirectory tls,
       DataDirectory directory,
-      StopSignal stopSignal) {
+      StopSignal stopSignal,
+      PauseDetector pauseDetector) {
     this.listenAddress = listenAddress;
     this.connectionLimits = connectionLimits;
     this.tls = tls;
     this.directory = directory;
-    this.stopSignal = stopSignal;
+    this.guard = new TaskGuard(stopSignal, pauseDetector);
+    long intervalNanos = pauseDetector.getSampleIntervalNanos();
+    var _ =
+        probeThread.scheduleWithFixedDelay(
+            guard::admitTask, 0, intervalNanos, TimeUnit.NANOSECONDS);
   }
 
   /** Starts the threads of the next loop. The caller closes {@code engine}. */
-  void addLoop(ReplaceableEngine engine) {
+  void addLoop(ReplaceableEngine engine, AdmissionHistories admissionHistories) {
     String name = "loop-" + loops.size();
     NettyEventLoop nettyLoop =
-        new NettyEventLoop(loopGroup, name, false, tls, stopSignal::reportFailure);
+        new NettyEventLoop(loopGroup, name, false, tls, guard::reportFailure);
     nettyLoops.add(nettyLoop);
     nettyLoop.execute(nettyLoop::enableInlineTasks);
-    GuardedEventLoop loop = new GuardedEventLoop(nettyLoop, stopSignal);
+    GuardedEventLoop loop = new GuardedEventLoop(nettyLoop, guard);
     StateExecutors stateExecutors =
         new StateExecutors(
             createExecutor(name + "-write", 1, loop::execute),
@@ -80,15 +88,16 @@ final class LocalEnvironment implements NodeEnvironment {
         new LoopResources(
             loop,
             (address, handshake, listener) ->
-                nettyLoop.connect(address, handshake, new GuardedListener(listener, stopSignal)),
+                nettyLoop.connect(address, handshake, new GuardedListener(listener, guard)),
             createExecutor(name + "-log", 1, loop::executeInlineIfIdle),
             stateExecutors,
             directory.openLogDirectory(loops.size()),
-            engine));
+            engine,
+            admissionHistories));
   }
 
   private BlockingExecutor createExecutor(String name, int threadCount, Executor callbackExecutor) {
-    ThreadExecutor executor = new ThreadExecutor(name, threadCount, callbackExecutor, stopSignal);
+    ThreadExecutor executor = new ThreadExecutor(name, threadCount, callbackExecutor, guard);
     executors.add(executor);
     return executor;
   }
@@ -133,7 +142,10 @@ final class LocalEnvironment implements NodeEnvironment {
     return new Acceptor() {
       @Override
       public ConnectionListener accept(Handshake handshake, Connection connection) {
-        return new GuardedListener(acceptor.accept(handshake, connection), stopSignal);
+        if (!guard.admitTask()) {
+          throw new ConnectionRefusedException("the node is stopping");
+        }
+        return new GuardedListener(acceptor.accept(handshake, connection), guard);
       }
 
       @Override

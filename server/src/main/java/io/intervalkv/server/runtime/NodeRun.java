@@ -5,6 +5,8 @@ import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.server.peer.PauseDetector;
+import io.intervalkv.server.restart.AdmissionHistories;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
 import io.intervalkv.storage.file.StorageIoException;
@@ -26,13 +28,16 @@ final class NodeRun {
   private static final Duration IDENTITY_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final StopSignal stopSignal = new StopSignal();
+  private final AdmissionHistories admissionHistories;
 
   /** Closed from first to last. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
   private @Nullable Node startedNode;
 
-  private NodeRun() {}
+  private NodeRun(AdmissionHistories admissionHistories) {
+    this.admissionHistories = admissionHistories;
+  }
 
   /** Returns once the node listens. A failed call leaves nothing open. */
   static NodeRun startRun(
@@ -40,8 +45,9 @@ final class NodeRun {
       int loopCount,
       NodeAddress listenAddress,
       @Nullable TlsDirectory tls,
-      DataDirectory directory) {
-    NodeRun run = new NodeRun();
+      DataDirectory directory,
+      AdmissionHistories admissionHistories) {
+    NodeRun run = new NodeRun(admissionHistories);
     boolean isStarted = false;
     try {
       run.startNode(config, loopCount, listenAddress, tls, directory);
@@ -108,10 +114,15 @@ final class NodeRun {
     }
     LocalEnvironment environment =
         new LocalEnvironment(
-            listenAddress, descriptors.connectionLimits(), tls, directory, stopSignal);
+            listenAddress,
+            descriptors.connectionLimits(),
+            tls,
+            directory,
+            stopSignal,
+            new PauseDetector(config.tuning().failureDetection(), System::nanoTime));
     Node node;
     try {
-      engines.forEach(environment::addLoop);
+      engines.forEach(engine -> environment.addLoop(engine, admissionHistories));
       // The first call loads classes for longer than a loop may stall.
       environment.getProcessCounters();
       node = new Node(config, environment);

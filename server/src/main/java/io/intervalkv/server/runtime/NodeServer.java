@@ -11,6 +11,7 @@ import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.peer.MachineRestoredException;
+import io.intervalkv.server.restart.AdmissionHistories;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * <p>A disk error closes the node and all of its files, so that no failed write or sync is repeated
  * on its descriptor. The server then refuses connections with the reason until the disk accepts
  * writes, and starts the node again. A node repairs damaged files itself, unless it has lost its
- * record.
+ * record. It also starts again after a {@link MachineRestoredException}.
  */
 public final class NodeServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
@@ -50,6 +51,7 @@ public final class NodeServer implements AutoCloseable {
   private final @Nullable TlsDirectory tls;
   private final DataDirectory directory;
   private final DamagedFiles damagedFiles;
+  private final AdmissionHistories admissionHistories = new AdmissionHistories();
   private final StopSignal closeSignal = new StopSignal();
   private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
   private volatile @Nullable NodeRun run;
@@ -174,7 +176,7 @@ public final class NodeServer implements AutoCloseable {
     int loopCount =
         Math.max(
             minLoopCount, directory.verifyContent(config, LoopCounts.computeProcessLoopCount()));
-    run = NodeRun.startRun(config, loopCount, listenAddress, tls, directory);
+    run = NodeRun.startRun(config, loopCount, listenAddress, tls, directory, admissionHistories);
     stopRunIfClosing();
   }
 

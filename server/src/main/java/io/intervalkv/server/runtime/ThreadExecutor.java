@@ -11,12 +11,12 @@ import java.util.function.Supplier;
 /** Runs blocking tasks on a fixed count of threads. Its users bound the tasks that they submit. */
 final class ThreadExecutor implements BlockingExecutor, AutoCloseable {
   private final Executor callbackExecutor;
-  private final StopSignal stopSignal;
+  private final TaskGuard guard;
   private final ThreadPoolExecutor threads;
 
-  ThreadExecutor(String name, int threadCount, Executor callbackExecutor, StopSignal stopSignal) {
+  ThreadExecutor(String name, int threadCount, Executor callbackExecutor, TaskGuard guard) {
     this.callbackExecutor = callbackExecutor;
-    this.stopSignal = stopSignal;
+    this.guard = guard;
     this.threads =
         new ThreadPoolExecutor(
             threadCount,
@@ -32,14 +32,14 @@ final class ThreadExecutor implements BlockingExecutor, AutoCloseable {
   public <T> void submit(Supplier<T> task, Consumer<T> callback) {
     threads.execute(
         () -> {
-          if (stopSignal.isStopping()) {
+          if (!guard.admitTask()) {
             return;
           }
           try {
             T result = task.get();
             callbackExecutor.execute(() -> callback.accept(result));
           } catch (Throwable error) {
-            stopSignal.reportFailure(error);
+            guard.reportFailure(error);
           }
         });
   }

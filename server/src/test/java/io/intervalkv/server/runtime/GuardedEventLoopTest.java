@@ -3,6 +3,8 @@ package io.intervalkv.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.intervalkv.server.peer.FailureDetectionSettings;
+import io.intervalkv.server.peer.PauseDetector;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.netty.channel.epoll.Epoll;
 import java.util.ArrayList;
@@ -20,7 +22,10 @@ class GuardedEventLoopTest {
   private final StopSignal stopSignal = new StopSignal();
   private final NettyEventLoop nettyLoop =
       new NettyEventLoop("test", true, stopSignal::reportFailure);
-  private final GuardedEventLoop loop = new GuardedEventLoop(nettyLoop, stopSignal);
+  private final GuardedEventLoop loop =
+      new GuardedEventLoop(
+          nettyLoop,
+          new TaskGuard(stopSignal, new PauseDetector(FailureDetectionSettings.DEFAULT, () -> 0)));
   private final List<Integer> taskNumbers = new ArrayList<>();
   private final CompletableFuture<Void> loopThreadReached = new CompletableFuture<>();
 

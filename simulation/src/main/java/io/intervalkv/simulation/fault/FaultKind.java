@@ -36,6 +36,8 @@ enum FaultKind {
   /** A sync fails, or the disk is full. The machine and its page cache survive. */
   FAILING_DISK,
   PAUSE,
+  /** One node or several pause for so long that most of them restart. */
+  LONG_PAUSE,
   PAUSE_OF_ONE_LOOP,
   CLIENT_PAUSE,
   /** Each received frame keeps the loops of one node or of all busy, up to an overload. */

@@ -35,7 +35,7 @@ final class IdentityFaults {
       return;
     }
     if (Draws.drawChance(random, 0.7)) {
-      node.getLoops().forEach(loop -> loop.pause(duration));
+      node.pause(duration);
     }
     SimulatedNode duplicate =
         cluster.startDuplicate(

@@ -46,7 +46,7 @@ public final class Machine {
     monotonicOffsetNanos += micros * 1000;
   }
 
-  long getMonotonicOffsetNanos() {
+  public long getMonotonicOffsetNanos() {
     return monotonicOffsetNanos;
   }
 

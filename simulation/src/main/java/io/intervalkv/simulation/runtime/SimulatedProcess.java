@@ -15,6 +15,9 @@ public final class SimulatedProcess {
   private final List<Runnable> stopListeners = new ArrayList<>();
   private final List<Object> roots = new ArrayList<>();
   private Predicate<Throwable> exceptionHandler = _ -> false;
+  private Runnable taskGuard = () -> {};
+  private long pauseStartNanos;
+  private long pauseEndNanos;
   private boolean isRunning = true;
 
   public SimulatedProcess(Machine machine, int loopCount) {
@@ -65,8 +68,37 @@ public final class SimulatedProcess {
     exceptionHandler = handler;
   }
 
+  /** Pauses all threads, unlike {@link SimulatedEventLoop#pause}. The clocks continue. */
   public void pause(Duration duration) {
+    long nowNanos = machine.getScheduler().getNowNanos();
+    if (nowNanos > pauseEndNanos) {
+      pauseStartNanos = nowNanos;
+    }
+    pauseEndNanos = Math.max(pauseEndNanos, nowNanos + duration.toNanos());
     loops.forEach(loop -> loop.pause(duration));
+  }
+
+  /** Returns the length of the latest pause, including all pauses that overlap it. */
+  public long getLastPauseNanos() {
+    return pauseEndNanos - pauseStartNanos;
+  }
+
+  /** Runs {@code guard} before each task, and at each interval on a thread of its own. */
+  public void startTaskGuard(Runnable guard, long intervalNanos) {
+    taskGuard = guard;
+    runGuardPeriodically(intervalNanos);
+  }
+
+  private void runGuardPeriodically(long intervalNanos) {
+    runTask(() -> {});
+    if (isRunning) {
+      long remainingPauseNanos = pauseEndNanos - machine.getScheduler().getNowNanos();
+      machine
+          .getScheduler()
+          .schedule(
+              remainingPauseNanos > 0 ? remainingPauseNanos : intervalNanos,
+              () -> runGuardPeriodically(intervalNanos));
+    }
   }
 
   public void stop() {
@@ -82,6 +114,10 @@ public final class SimulatedProcess {
       return;
     }
     try {
+      // During a pause, only the disk continues its operations.
+      if (machine.getScheduler().getNowNanos() >= pauseEndNanos) {
+        taskGuard.run();
+      }
       task.run();
     } catch (SimulationFailure failure) {
       throw failure;
