@@ -9,3 +9,5 @@ a fourth node that was down, 6 of 8 shards waited for an operator.
 Without such a peer the two cases cannot be told apart, and the node still restarts, because the alternative can lose a commit.
 
 **Test.** `MemoryRestoreTest.restartsNoPeerOfANodeWhoseClockJumpsDuringAPause`.
+
+**Later.** The witnesses were [deleted](../memory-restore.md): a node whose monotonic clock jumps restarts itself.

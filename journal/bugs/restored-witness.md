@@ -10,3 +10,5 @@ would have voted with their rolled-back logs.
 **Test.** `MemoryRestoreTest.acceptsNoWitnessThatWasRestoredWithTheNode`; it saw no restart before the fix.
 
 **Cost.** With two zones, a jump of the monotonic clock in one zone, during a pause of over 5 s, restarts its peers in the other. Containers of one virtual machine are recognized only by their zone.
+
+**Later.** The witnesses were [deleted](../memory-restore.md): a node whose monotonic clock jumps restarts itself. The test is now `restartsTwoNodesThatWereRestoredTogether`.
