@@ -23,3 +23,33 @@ one flipped bit would stop a cluster of one node. Only a test for zeroed sectors
 **Tests.** Three cases of `BitCorrectionTest`, and `StateStoreTest.changesChecksumWithADifferenceThatPreservesTheChecksumsOfTheLog`. Each fails without the fix.
 
 **Cost.** 5 bytes and one more checksum per batch, on the sync thread. `node.meta` and the wire format have version 5.
+
+## No correction without the second checksum
+
+The two exceptions above still served a corrupt value. With 17 bits of a value of `54dd0cf3` inverted, `678d0f45` logged `has a flipped bit` and returned the damaged value. Both exceptions are deleted.
+
+| Option | Result |
+|---|---|
+| Keep the correction of entries of up to 512 bytes | Rejected. No sector fits in one, but the same 17 bits are miscorrected there, and random damage is in 1 of a million cases (calculated) |
+| Only delete the exceptions | Wrong. The logs of 0.1.0 and `54dd0cf3` have no `end` file, so a last batch with one flipped bit would be discarded as torn, and its commit lost silently. Such a batch now counts as damage |
+| Count any invalid last batch of an old log as damage | Chosen only for fewer than three replicas, where a refusal can be undone. With three, a power loss of all nodes just before the upgrade would leave no voter |
+| Refuse an old log with any gap | Rejected. Most of a log is retained for followers, and damage there needs no refusal. The check therefore reads the applied positions from RocksDB, read-only |
+| Verify only when `node.meta` has an old version | Rejected. A directory that `678d0f45` has upgraded can still hold old segments |
+| Release the old segments early on all nodes | Rejected for three or more replicas. The node that stopped first lags, and would need a snapshot of each shard, while damage there only causes a rebuild. With two replicas, no follower lacks a commit |
+| Compare the replicas automatically after the upgrade | Not built. It reads all data of the cluster, and cannot repair: a rebuild may have copied the value to the majority. It stays a step in the changelog |
+
+The earlier regression was that no release could open a refused directory. All loops are now verified before any file is modified. With real processes, the new build refused a directory of `54dd0cf3` with one flipped bit,
+and all files kept their SHA-256. `54dd0cf3` then opened it, and after that the new build did. The manual does not recommend that, since `54dd0cf3` corrects without proof.
+
+**Cost.** With fewer than three replicas, each start reads the logs twice. The check of a log of 226 MiB in the page cache took 456 ms in a cold JVM and 72 to 129 ms afterwards, on a loaded machine.
+
+**Other repairs, by reading.** None guesses a value.
+
+| Repair | What proves it |
+|---|---|
+| A bit of a table | The file's CRC-32C locates it, and the XXH3 checksums of the blocks confirm it; otherwise it is inverted again. The options files of all three releases name XXH3 |
+| A bit of a blob file's header or footer | The header is a constant. The footer holds no value |
+| A bit of a segment's header | One CRC-32C over 256 bits, of which the magic number and the segment number are known. A false salt would validate no batch |
+| A byte of a damaged entry's group id | It only selects the group that counts as lost. The entry is never used |
+| `SalvagingFile` | It substitutes zeros, which must then pass the checksum |
+| `MirroredFile` | It reads a copy whose own checksum is valid |
