@@ -17,9 +17,11 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.CounterNames;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,16 +95,61 @@ class DiskFaultProcessTest {
           .contains(
               "no leader in",
               "'intervalkv node confirm-disk 1'",
-              "'intervalkv node confirm-disk 2'",
-              "tail after the last valid write was discarded");
+              "'intervalkv node confirm-disk 2'");
       for (String nodeId : List.of("1", "2")) {
         assertThat(
                 Commands.runCommand("node", "confirm-disk", nodeId, "--connect=" + addresses)
                     .assertSuccess())
-            .contains("votes again", "tail after the last valid write was discarded");
+            .contains("votes again");
       }
       verifyValues(database);
       commitValues(database, 100);
+    }
+  }
+
+  @Test
+  void refusesConfirmationOfDamagedLogTailAndReportsAnAcceptedLoss() throws Exception {
+    try (LocalCluster cluster = startCluster();
+        Database database = Database.connect(cluster.getConnectString(), LONG_TIMEOUT)) {
+      NodeProcess faultyNode = cluster.getNodes().get(0);
+      NodeProcess upToDateNode = cluster.getNodes().get(1);
+      NodeProcess laggingNode = cluster.getNodes().get(2);
+      String addresses = cluster.getConnectString();
+      commitValues(database, 100);
+      waitUntilChecked(database);
+      laggingNode.kill();
+      commitValues(database, 100);
+      Path logDirectory = faultyNode.getDataDirectory().resolve("loop-0/log");
+      faultyNode.pause();
+      byte[] endRecord = Files.readAllBytes(logDirectory.resolve("end"));
+      faultyNode.resume();
+      Commands.runClient(addresses, "put", "truck", "first-lost-value").assertSuccess();
+      commitValues(database, 100);
+      faultyNode.kill();
+      upToDateNode.kill();
+      // A power loss reverts the end record, which is not synced.
+      Files.write(logDirectory.resolve("end"), endRecord);
+      eraseFromText(logDirectory.resolve("segment-0000000000000001.log"), "first-lost-value");
+
+      faultyNode.start();
+      laggingNode.start();
+      waitUntil(WAIT_TIMEOUT, () -> countUnconfirmedReplicas(database) == 2 * (SHARD_COUNT + 1));
+      assertThat(Commands.runClient(addresses, "status", "--timeout=2").getStdout())
+          .contains("confirm-disk 1 --accept-data-loss'", "confirm-disk 3'");
+      Commands.runClient(addresses, "node", "confirm-disk", "3").assertSuccess();
+      Commands.runClient(addresses, "node", "confirm-disk", "1")
+          .assertError(ExitCode.FAILURE, "may have lost commits");
+      assertThat(countUnconfirmedReplicas(database)).isEqualTo(SHARD_COUNT + 1);
+
+      assertThat(
+              Commands.runClient(addresses, "node", "confirm-disk", "1", "--accept-data-loss")
+                  .assertSuccess())
+          .contains("votes again", "may have lost commits");
+      commitValues(database, 100);
+      upToDateNode.start();
+      waitForLogText(faultyNode, "Acknowledged commits may be lost");
+      assertThat(Commands.runClient(addresses, "status").getStdout())
+          .containsPattern("problem: node 1 .* had its disk confirmed");
     }
   }
 
@@ -213,6 +260,14 @@ class DiskFaultProcessTest {
         output.write(new byte[1 << 20]);
       }
     }
+  }
+
+  /** Zeroes {@code file} from the first occurrence of {@code text} to its end. */
+  private static void eraseFromText(Path file, String text) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int offset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(text);
+    Arrays.fill(bytes, offset, bytes.length, (byte) 0);
+    Files.write(file, bytes);
   }
 
   /** Overwrites existing files in place, so that they keep their inodes. */

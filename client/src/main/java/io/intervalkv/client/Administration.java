@@ -30,9 +30,18 @@ public interface Administration {
    * <p>The caller asserts that the node's disk holds everything that the node has acknowledged, and
    * that no other process has its id. <b>A false assertion can lose commits.</b>
    *
+   * @throws DatabaseException if the node has found a sign that waiting replicas have lost data,
+   *     such as a damaged end of their log. Only its other replicas were confirmed.
    * @throws DatabaseUnavailableException after a timeout; the disk may have been confirmed
    */
   void confirmDisk(int nodeId);
+
+  /**
+   * Is like {@link #confirmDisk}, but also confirms the replicas that may have lost data. <b>This
+   * can lose commits</b> that only the unreachable member holds. Call it only if that member will
+   * never return.
+   */
+  void confirmDiskAcceptingDataLoss(int nodeId);
 
   /**
    * Lists the transactions that have held keys for at least {@code minAge}. Unlike {@link

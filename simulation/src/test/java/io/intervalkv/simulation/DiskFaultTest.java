@@ -8,6 +8,7 @@ import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.formation.NodeRecordFile;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,7 +67,11 @@ class DiskFaultTest {
 
   @BeforeEach
   void startCluster() {
-    cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+    startCluster(ClusterConfiguration.DEFAULT);
+  }
+
+  private void startCluster(ClusterConfiguration configuration) {
+    cluster = SimulatedCluster.startCluster(1, configuration);
     database = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
     key = ScriptedClusterFixture.findKey(database, SHARD_ID);
     faultyNode = cluster.findLeader(SHARD_ID).orElseThrow();
@@ -154,12 +160,53 @@ class DiskFaultTest {
     commitNextValue();
     holder.cutPower();
     faultyNode.replaceDisk(faultyNode.getDisk());
-    overwriteLogTail(faultyNode.getDisk().logDirectories().getFirst());
+    faultyNode.getDisk().logDirectories().getFirst().eraseLastWrite();
     List<SimulatedNode> survivors = List.of(faultyNode, outsider);
     survivors.forEach(SimulatedNode::start);
     advanceTime(OBSERVATION_PERIOD);
     survivors.forEach(SimulatedNode::confirmDisk);
     verifyShardWaitsForHolder();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void refusesConfirmationAfterPowerLossAndDamageOfLastBatch(int restartCount) {
+    eraseUnwitnessedCommitAfterPowerLoss();
+    for (int count = 0; count < restartCount; count++) {
+      restartFaultyNode(Duration.ofMillis(200));
+    }
+    confirmDisksOfSurvivors();
+    verifyShardWaitsForHolder();
+    assertThat(cluster.getServerEventCount(CounterNames.FALSE_CONFIRMATIONS)).isZero();
+  }
+
+  @Test
+  void servesAfterDamageOfLastBatchOnceDataLossIsAccepted() {
+    eraseUnwitnessedCommitAfterPowerLoss();
+    confirmDisksOfSurvivors();
+    assertThat(cluster.getNodes())
+        .filteredOn(SimulatedNode::hasSuspectReplica)
+        .containsExactly(faultyNode);
+    faultyNode.confirmDiskAcceptingDataLoss();
+    commitNextValue();
+    verifyValue();
+
+    // The admission has ended the suspicion.
+    restartFaultyNode(OBSERVATION_PERIOD);
+    faultyNode.confirmDisk();
+    verifyValue();
+  }
+
+  @Test
+  void servesAfterPowerLossThatDestroysTheTerminatorsOfAllNodes() {
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getDisk().logDirectories().forEach(DiskFaultTest::eraseTerminators);
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    verifyRecovery();
+    assertThat(cluster.getServerEventCount(CounterNames.UNVERIFIED_LOG_TAILS))
+        .isGreaterThanOrEqualTo(3);
   }
 
   @Test
@@ -262,6 +309,59 @@ class DiskFaultTest {
     holder.start();
     cluster.waitUntilHealthy();
     assertThat(cluster.getServerEventCount("log_tails_discarded")).isGreaterThan(discardCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false", "true,true", "false,false", "false,true"})
+  void reportsAConfirmationOnlyIfItWasFalse(boolean isRolledBack, boolean isRestarted) {
+    outsider.cutPower();
+    commitNextValue();
+    commitNextValue();
+    holder.cutPower();
+    faultyNode.cutPower();
+    damageFaultyNode(isRolledBack ? Damage.VOLUME_ROLLBACK : Damage.NONE);
+    List.of(faultyNode, outsider).forEach(SimulatedNode::start);
+    confirmDisksOfSurvivors();
+    commitNextValue();
+    if (isRestarted) {
+      advanceTime(Duration.ofSeconds(1));
+      restartFaultyNode(Duration.ofSeconds(1));
+    }
+    holder.start();
+    cluster.waitUntilHealthy();
+    assertThat(cluster.getServerEventCount(CounterNames.FALSE_CONFIRMATIONS) > 0)
+        .isEqualTo(isRolledBack);
+  }
+
+  /** After a rollback of the volume, the peers of some loops may have seen no lost write. */
+  @Test
+  void refusesConfirmationOfAllLoopsIfTheLogOfOneIsOld() {
+    ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
+    startCluster(
+        new ClusterConfiguration(
+            List.of(2, 2, 2),
+            defaults.shardCount(),
+            defaults.replicationFactor(),
+            defaults.networkLatency(),
+            defaults.diskLatency(),
+            defaults.rowCacheBytes(),
+            defaults.tuning()));
+    // The admissions after a restart write to the log of each loop.
+    restartFaultyNode(OBSERVATION_PERIOD);
+    holder.cutPower();
+    faultyNode.kill();
+    SimulatedDisk disk = faultyNode.getDisk();
+    faultyNode.replaceDisk(
+        new SimulatedDisk(
+            disk.nodeDirectory(),
+            List.of(volumeSnapshot.logDirectories().getFirst(), disk.logDirectories().getLast()),
+            List.of(volumeSnapshot.engines().getFirst(), disk.engines().getLast())));
+    faultyNode.start();
+    confirmDisksOfSurvivors();
+    assertThat(faultyNode.hasSuspectReplica()).isTrue();
+    assertThat(cluster.getServerEventCount("replicas_confirmed")).isZero();
+    holder.start();
+    verifyRecovery();
   }
 
   /** A leader counts its own disk without telling anybody, so no position reveals this rollback. */
@@ -466,19 +566,36 @@ class DiskFaultTest {
     }
   }
 
-  /** Zeroes the last bytes of the last batch, whose segment may precede an empty one. */
-  private static void overwriteLogTail(InMemoryDirectory log) {
-    int tailBytes = 32;
-    for (String name : log.listFiles().reversed()) {
+  /** Leaves the faulty node and the outsider running, and the commit only on the holder. */
+  private void eraseUnwitnessedCommitAfterPowerLoss() {
+    outsider.cutPower();
+    commitNextValue();
+    holder.cutPower();
+    faultyNode.cutPower();
+    InMemoryDirectory log = faultyNode.getDisk().logDirectories().getFirst();
+    log.eraseLastWrite();
+    // A power loss can take the end record, which is not synced.
+    log.deleteFile("end");
+    List.of(faultyNode, outsider).forEach(SimulatedNode::start);
+  }
+
+  private void confirmDisksOfSurvivors() {
+    advanceTime(OBSERVATION_PERIOD);
+    List.of(faultyNode, outsider).forEach(SimulatedNode::confirmDisk);
+    advanceTime(Duration.ofMillis(100));
+  }
+
+  /** Destroys the last written bytes of each segment, as the start of a torn write does. */
+  private static void eraseTerminators(InMemoryDirectory log) {
+    for (String name : log.listFiles().stream().filter(each -> each.endsWith(".log")).toList()) {
       try (StorageFile file = log.openFile(name)) {
         byte[] bytes = new byte[(int) file.getSizeBytes()];
         file.readBytes(0, bytes, 0, bytes.length);
-        for (int endOffset = bytes.length; endOffset > 2 * tailBytes; endOffset--) {
-          if (bytes[endOffset - 1] != 0) {
-            file.writeBytes(endOffset - tailBytes, new byte[tailBytes], 0, tailBytes);
-            return;
-          }
+        int offset = bytes.length - 1;
+        while (bytes[offset] == 0) {
+          offset--;
         }
+        file.writeBytes(offset - Integer.BYTES, new byte[Integer.BYTES], 0, Integer.BYTES);
       }
     }
   }

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 final class ClusterOperator {
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
   private static final Pattern CONFIRMATION_PATTERN =
-      Pattern.compile("intervalkv node confirm-disk (\\d+)");
+      Pattern.compile("intervalkv (node confirm-disk \\d+( --accept-data-loss)?)");
 
   private final LocalCluster cluster;
   private final Load load;
@@ -45,7 +45,10 @@ final class ClusterOperator {
     }
   }
 
-  /** Runs the confirmations that {@code status} names. No disk may have lost data. */
+  /**
+   * Runs the confirmations that {@code status} names. No disk may have lost data, but a kill can
+   * tear a write, after which the command accepts a loss.
+   */
   void confirmDisksUntilServing() {
     waitUntil(
         "the shards did not serve after the confirmation of their disks",
@@ -53,7 +56,7 @@ final class ClusterOperator {
           CONFIRMATION_PATTERN
               .matcher(runCommand("status").output())
               .results()
-              .forEach(match -> runRequiredCommand("node", "confirm-disk", match.group(1)));
+              .forEach(match -> runRequiredCommand(match.group(1).split(" ")));
           return getStatus().isServing();
         });
   }

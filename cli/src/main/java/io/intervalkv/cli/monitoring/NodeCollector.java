@@ -38,6 +38,7 @@ final class NodeCollector {
           CounterNames.SCRUBBED_BYTES,
           CounterNames.SCRUB_COMPLETION_MICROS,
           CounterNames.UNCONFIRMED_REPLICAS,
+          CounterNames.SUSPECT_REPLICAS,
           CounterNames.CLIENT_CONNECTIONS,
           CounterNames.MAX_CLIENT_CONNECTIONS,
           CounterNames.DISK_FREE_BYTES,

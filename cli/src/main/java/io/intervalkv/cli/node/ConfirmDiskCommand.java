@@ -2,7 +2,6 @@ package io.intervalkv.cli.node;
 
 import com.google.gson.JsonObject;
 import io.intervalkv.cli.ClientOptions;
-import io.intervalkv.cli.status.LogTailWarning;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.Database;
@@ -11,9 +10,9 @@ import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.status.NodeDetails;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.CounterNames;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -27,6 +26,12 @@ final class ConfirmDiskCommand implements Runnable {
   @Parameters(paramLabel = "NODE", description = "The node's id, or its advertised host:port.")
   String nodeName = "";
 
+  @Option(
+      names = "--accept-data-loss",
+      description =
+          "Also confirm replicas that may have lost commits, for example because their log ends with a torn or damaged write. Use it only if the unreachable member will never return.")
+  boolean isDataLossAccepted;
+
   @Mixin ClientOptions clientOptions;
 
   @Override
@@ -36,8 +41,10 @@ final class ConfirmDiskCommand implements Runnable {
       NodeInfo node = NodeChange.findNode(status.map(), nodeName);
       NodeDetails details = findDetails(status, node);
       long replicaCount = details.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L);
-      Optional<String> warning = LogTailWarning.findWarning(details).filter(_ -> replicaCount > 0);
-      if (replicaCount > 0) {
+      long suspectCount = details.counters().getOrDefault(CounterNames.SUSPECT_REPLICAS, 0L);
+      if (replicaCount > 0 && isDataLossAccepted) {
+        database.getAdministration().confirmDiskAcceptingDataLoss(node.nodeId());
+      } else if (replicaCount > 0) {
         database.getAdministration().confirmDisk(node.nodeId());
       } else if (details.counters().getOrDefault(CounterNames.DAMAGED_STORES, 0L) > 0) {
         throw new DatabaseException(
@@ -48,7 +55,7 @@ final class ConfirmDiskCommand implements Runnable {
         JsonObject fields = new JsonObject();
         fields.addProperty("node_id", node.nodeId());
         fields.addProperty("confirmed_replica_count", replicaCount);
-        fields.addProperty("has_discarded_log_tail", warning.isPresent());
+        fields.addProperty("has_discarded_log_tail", suspectCount > 0);
         ClientOptions.printJson(fields);
       } else {
         System.out.printf(
@@ -58,7 +65,9 @@ final class ConfirmDiskCommand implements Runnable {
             replicaCount > 0
                 ? "votes again in " + replicaCount + " shards"
                 : "has no replica that a confirmation would help; nothing was changed");
-        warning.ifPresent(System.out::println);
+        if (suspectCount > 0) {
+          System.out.printf("%d of these shards may have lost commits%n", suspectCount);
+        }
       }
     }
   }

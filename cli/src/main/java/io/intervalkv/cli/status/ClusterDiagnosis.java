@@ -37,6 +37,7 @@ final class ClusterDiagnosis {
   enum Kind {
     NODE_UNREACHABLE(true),
     DISK_UNCONFIRMED(true),
+    FALSE_CONFIRMATION(true),
     REPLICAS_UNHEALTHY(true),
     SHARDS_LEADERLESS(true),
     SHARDS_STALLED(true),
@@ -139,15 +140,7 @@ final class ClusterDiagnosis {
             "has damaged files, which its log names. A database is repaired once as much disk space is free as it uses, and during writes also its memtables and 48 MiB");
       }
       checkLoops(node, nodeStatus.loops());
-      if (nodeStatus.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L) > 0) {
-        addFinding(
-            Kind.DISK_UNCONFIRMED,
-            node,
-            "has restarted, and its shards wait for an unreachable member. Start that member or repair its links; or, if this node's disk was not rolled back, cloned or replaced, run 'intervalkv node confirm-disk %d'%s"
-                .formatted(
-                    node.nodeId(),
-                    LogTailWarning.findWarning(nodeStatus).map(text -> ". " + text).orElse("")));
-      }
+      checkConfirmation(node, nodeStatus.counters());
       checkResources(node, nodeStatus.counters());
     } else if (shardIdsByRole.isEmpty()) {
       addFinding(
@@ -172,6 +165,27 @@ final class ClusterDiagnosis {
       case LEADER -> "has a stalled log, or a broken link to another replica, as the leader of";
       case FOLLOWER -> "has a broken link to another replica of";
     };
+  }
+
+  private void checkConfirmation(NodeInfo node, Map<String, Long> counters) {
+    long suspectCount = counters.getOrDefault(CounterNames.SUSPECT_REPLICAS, 0L);
+    if (counters.getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L) > 0) {
+      addFinding(
+          Kind.DISK_UNCONFIRMED,
+          node,
+          "has restarted, and its shards wait for an unreachable member. Start that member or repair its links"
+              + (suspectCount == 0
+                  ? "; or, if this node's disk was not rolled back, cloned or replaced, run 'intervalkv node confirm-disk %d'"
+                      .formatted(node.nodeId())
+                  : ". %d replicas of this node may have lost commits, and its log says why. Only if that member will never return, run 'intervalkv node confirm-disk %d --accept-data-loss'"
+                      .formatted(suspectCount, node.nodeId())));
+    }
+    if (counters.getOrDefault(CounterNames.FALSE_CONFIRMATIONS, 0L) > 0) {
+      addFinding(
+          Kind.FALSE_CONFIRMATION,
+          node,
+          "had its disk confirmed, but a returning member has seen writes that the disk lacked. Acknowledged commits from before the confirmation may be lost. Check the application's data, and then restart this node to clear this problem");
+    }
   }
 
   private void checkLoops(NodeInfo node, List<LoopDetails> loops) {

@@ -46,13 +46,23 @@ final class SessionAdministration implements Administration, ToolAccess {
 
   @Override
   public void confirmDisk(int nodeId) {
+    sendConfirmation(nodeId, /* isDataLossAccepted= */ false);
+  }
+
+  @Override
+  public void confirmDiskAcceptingDataLoss(int nodeId) {
+    sendConfirmation(nodeId, /* isDataLossAccepted= */ true);
+  }
+
+  private void sendConfirmation(int nodeId, boolean isDataLossAccepted) {
     session.checkBlockingAllowed();
     if (!getClusterMap().hasNode(nodeId)) {
       throw new IllegalArgumentException("the cluster has no node " + nodeId);
     }
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     session.submitOperation(
-        result, () -> new DiskConfirmation(nodeId, result).sendRequest(session));
+        result,
+        () -> new DiskConfirmation(nodeId, isDataLossAccepted, result).sendRequest(session));
     session.awaitCall(result);
   }
 

@@ -108,6 +108,13 @@ public final class InMemoryDirectory implements StorageDirectory {
     }
   }
 
+  /** Is like {@link #corruptLastWrite}, but zeroes the file from the start of that write. */
+  public void eraseLastWrite() {
+    if (lastWrittenInode != null) {
+      lastWrittenInode.eraseFrom(lastWriteOffset);
+    }
+  }
+
   /**
    * Lets {@code successCount} more of the operations that {@code fault} affects succeed, and fails
    * all later ones until {@link #clearFault}.

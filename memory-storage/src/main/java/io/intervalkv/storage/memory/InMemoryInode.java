@@ -102,6 +102,12 @@ final class InMemoryInode {
     }
   }
 
+  void eraseFrom(int fileOffset) {
+    for (Content content : List.of(cached, durable)) {
+      Arrays.fill(content.bytes, Math.min(fileOffset, content.size), content.size, (byte) 0);
+    }
+  }
+
   /** Returns a file whose durable content is what a reader of this file sees. */
   InMemoryInode copyInode() {
     InMemoryInode copy = new InMemoryInode();

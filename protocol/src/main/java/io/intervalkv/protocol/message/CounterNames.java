@@ -44,6 +44,12 @@ public final class CounterNames {
   /** Not a total: the replicas that wait for an unreachable member, or for a disk confirmation. */
   public static final String UNCONFIRMED_REPLICAS = "unconfirmed_replicas";
 
+  /** Not a total: those of the {@link #UNCONFIRMED_REPLICAS} that may have lost commits. */
+  public static final String SUSPECT_REPLICAS = "suspect_replicas";
+
+  /** Reports of peers that remember writes which a confirmed disk lacked. */
+  public static final String FALSE_CONFIRMATIONS = "false_confirmations";
+
   /** Not a total: the serving leaders whose log has stalled or lagged for 2 seconds. */
   public static final String LAGGING_LEADERS = "lagging_leaders";
 

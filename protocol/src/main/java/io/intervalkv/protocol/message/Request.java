@@ -51,11 +51,14 @@ public sealed interface Request extends Encodable {
   /**
    * Confirms the disk of the receiving node for the replicas that wait for that, and is answered
    * like {@link GetStatus}.
+   *
+   * @param isDataLossAccepted whether it also applies to replicas that may have lost commits
    */
-  record ConfirmDisk() implements Request {
+  record ConfirmDisk(boolean isDataLossAccepted) implements Request {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(40);
+      writer.writeBoolean(isDataLossAccepted);
     }
   }
 

@@ -94,7 +94,7 @@ final class RequestDecoder {
           new Request.ReportMove(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
       case 37 -> new Request.RaiseLoopCount(reader.readVarInt(), reader.readVarInt());
       case 38 -> new Request.RefuseReplicas(reader.readVarInt());
-      case 40 -> new Request.ConfirmDisk();
+      case 40 -> new Request.ConfirmDisk(reader.readBoolean());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

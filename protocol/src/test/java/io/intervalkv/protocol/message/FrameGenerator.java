@@ -40,7 +40,7 @@ public final class FrameGenerator {
     return Stream.of(
             new Request.GetClusterMap(),
             new Request.GetStatus(),
-            new Request.ConfirmDisk(),
+            new Request.ConfirmDisk(random.nextBoolean()),
             new Request.GetChecksum(),
             new Request.GetFreshVersion(),
             new Request.UpdateRestore(generateRestoreRecord()),

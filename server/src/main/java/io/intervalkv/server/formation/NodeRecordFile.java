@@ -28,7 +28,7 @@ public final class NodeRecordFile implements NodeRecordStore {
    * with any change to another file that earlier releases cannot read.
    */
   private static final FileFormat FORMAT =
-      new FileFormat(MAGIC, /* minVersion= */ 2, /* version= */ 5);
+      new FileFormat(MAGIC, /* minVersion= */ 2, /* version= */ 6);
 
   private record PendingWrite(NodeRecord record, Runnable onDurable) {}
 

@@ -249,6 +249,9 @@ final class LoopRuntime
     status
         .counters()
         .merge(CounterNames.UNCONFIRMED_REPLICAS, restartCheck.getUnconfirmedCount(), Long::sum);
+    status
+        .counters()
+        .merge(CounterNames.SUSPECT_REPLICAS, restartCheck.getSuspectCount(), Long::sum);
     replicas.forEach(replica -> status.replicas().add(replica.getStatus()));
     status
         .counters()
@@ -456,8 +459,13 @@ final class LoopRuntime
   }
 
   @Override
-  public void confirmNodeDisk() {
-    node.confirmDisk();
+  public void confirmNodeDisk(boolean isDataLossAccepted) {
+    node.confirmDisk(isDataLossAccepted);
+  }
+
+  @Override
+  public void reportOldDisk() {
+    node.reportOldDisk();
   }
 
   @Override

@@ -227,8 +227,13 @@ public final class Node {
    * Passes an operator's confirmation of the disk to the replicas that wait for it. May be called
    * on any thread.
    */
-  public void confirmDisk() {
-    loops.forEach(loop -> loop.getEventLoop().execute(loop::confirmDisk));
+  public void confirmDisk(boolean isDataLossAccepted) {
+    loops.forEach(loop -> loop.getEventLoop().execute(() -> loop.confirmDisk(isDataLossAccepted)));
+  }
+
+  /** Tells all loops that the log of one of them is old. May be called on any thread. */
+  void reportOldDisk() {
+    loops.forEach(loop -> loop.getEventLoop().execute(loop::recordOldDisk));
   }
 
   int getLoopCount() {

@@ -45,6 +45,9 @@ final class NodeLoop implements Acceptor {
   private @Nullable ClusterMap latestMap;
   private @Nullable LoopRuntime runtime;
 
+  /** Whether a peer has found the log of any loop of this node old. */
+  private boolean isDiskOld;
+
   /** Set by the opening task, so that it is closed even if that task's callback never runs. */
   private volatile @Nullable WriteAheadLog log;
 
@@ -89,6 +92,9 @@ final class NodeLoop implements Acceptor {
               runtime =
                   new LoopRuntime(node, tuning, cluster, endpoint, resources, storage, diagnostics);
               runtime.start(listLostShardIds(record, storage.getLog()));
+              if (isDiskOld) {
+                runtime.getRestartCheck().markReplicasSuspect();
+              }
               if (latestMap != null) {
                 runtime.updateMap(latestMap);
               }
@@ -220,9 +226,16 @@ final class NodeLoop implements Acceptor {
     }
   }
 
-  void confirmDisk() {
+  void confirmDisk(boolean isDataLossAccepted) {
     if (runtime != null) {
-      runtime.getRestartCheck().confirmDisk();
+      runtime.getRestartCheck().confirmDisk(isDataLossAccepted);
+    }
+  }
+
+  void recordOldDisk() {
+    isDiskOld = true;
+    if (runtime != null) {
+      runtime.getRestartCheck().markReplicasSuspect();
     }
   }
 

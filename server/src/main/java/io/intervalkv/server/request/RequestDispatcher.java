@@ -56,7 +56,7 @@ public final class RequestDispatcher {
     Collection<? extends RequestTarget> getReplicas();
 
     /** Applies an operator's confirmation of the disk on all loops, before any later status. */
-    void confirmNodeDisk();
+    void confirmNodeDisk(boolean isDataLossAccepted);
 
     /** Gathers the status of all loops. {@code callback} runs on this loop. */
     void collectNodeStatus(Consumer<NodeStatus> callback);
@@ -162,8 +162,8 @@ public final class RequestDispatcher {
           request.sendReply(
               new Reply.MapReply(host.getClusterMap(), host.getMinPreferredVersion()));
       case Request.GetStatus _ -> sendStatus(host, connection, request);
-      case Request.ConfirmDisk _ -> {
-        host.confirmNodeDisk();
+      case Request.ConfirmDisk confirmation -> {
+        host.confirmNodeDisk(confirmation.isDataLossAccepted());
         sendStatus(host, connection, request);
       }
       default -> scheduler.addRequest(request);

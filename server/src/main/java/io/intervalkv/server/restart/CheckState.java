@@ -13,17 +13,18 @@ import java.util.TreeMap;
  * @param diskId random; 0 for an empty log, and for one that release 0.1 wrote
  * @param uncheckedPositions by endpoint: the log's position at the first start that this peer has
  *     not answered for
- * @param isLostByShardId for each replica that the log holds: whether it is known to lack data
+ * @param conditionsByShardId for each replica that the log holds
+ * @param confirmedPositions by endpoint: the log's position that an operator has confirmed, and
+ *     that this peer has not answered for
  */
 record CheckState(
     long diskId,
     Map<Integer, DurablePosition> uncheckedPositions,
-    Map<Integer, Boolean> isLostByShardId) {
-  /** Release 0.1 also wrote 1, for copied files, which are not known to lack data. */
-  private static final int LOST_CODE = 2;
+    Map<Integer, DataCondition> conditionsByShardId,
+    Map<Integer, DurablePosition> confirmedPositions) {
 
   static CheckState createEmpty(long diskId) {
-    return new CheckState(diskId, new TreeMap<>(), new TreeMap<>());
+    return new CheckState(diskId, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
   }
 
   static CheckState decode(byte[] bytes) {
@@ -32,32 +33,45 @@ record CheckState(
       return state;
     }
     BinaryReader reader = new BinaryReader(bytes);
+    readPositions(reader, state.uncheckedPositions);
     for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-      state.uncheckedPositions.put(reader.readVarInt(), DurablePosition.decode(reader));
-    }
-    for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-      state.isLostByShardId.put(reader.readVarInt(), reader.readByte() == LOST_CODE);
+      state.conditionsByShardId.put(reader.readVarInt(), DataCondition.decode(reader.readByte()));
     }
     long diskId = reader.hasRemaining() ? reader.readLong() : 0;
+    if (reader.hasRemaining()) {
+      readPositions(reader, state.confirmedPositions);
+    }
     reader.requireEnd();
-    return new CheckState(diskId, state.uncheckedPositions, state.isLostByShardId);
+    return new CheckState(
+        diskId, state.uncheckedPositions, state.conditionsByShardId, state.confirmedPositions);
   }
 
   byte[] encodeToBytes() {
     BinaryWriter writer = new BinaryWriter();
-    writer.writeVarLong(uncheckedPositions.size());
-    uncheckedPositions.forEach(
+    writePositions(writer, uncheckedPositions);
+    writer.writeVarLong(conditionsByShardId.size());
+    conditionsByShardId.forEach(
+        (shardId, condition) -> {
+          writer.writeVarLong(shardId);
+          writer.writeByte(condition.code);
+        });
+    writer.writeLong(diskId);
+    writePositions(writer, confirmedPositions);
+    return writer.toByteArray();
+  }
+
+  private static void readPositions(BinaryReader reader, Map<Integer, DurablePosition> positions) {
+    for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+      positions.put(reader.readVarInt(), DurablePosition.decode(reader));
+    }
+  }
+
+  private static void writePositions(BinaryWriter writer, Map<Integer, DurablePosition> positions) {
+    writer.writeVarLong(positions.size());
+    positions.forEach(
         (endpoint, position) -> {
           writer.writeVarLong(endpoint);
           position.encode(writer);
         });
-    writer.writeVarLong(isLostByShardId.size());
-    isLostByShardId.forEach(
-        (shardId, isLost) -> {
-          writer.writeVarLong(shardId);
-          writer.writeByte(isLost ? LOST_CODE : 0);
-        });
-    writer.writeLong(diskId);
-    return writer.toByteArray();
   }
 }

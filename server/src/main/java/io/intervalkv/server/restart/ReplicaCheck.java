@@ -28,8 +28,7 @@ final class ReplicaCheck {
   final int shardId;
   final RaftReplica raft;
 
-  /** Whether the disk has lost durable data of the replica, or the replica is new. */
-  boolean isLost;
+  DataCondition condition = DataCondition.INTACT;
 
   private final RestartCheck.Host host;
   private final IntFunction<Witness> witnesses;
@@ -70,6 +69,20 @@ final class ReplicaCheck {
     return isConfirmationRequired;
   }
 
+  boolean isLost() {
+    return condition == DataCondition.LOST;
+  }
+
+  boolean isSuspect() {
+    return condition == DataCondition.SUSPECT;
+  }
+
+  void markSuspect() {
+    if (!isLost()) {
+      condition = DataCondition.SUSPECT;
+    }
+  }
+
   ReplicaReport createReport() {
     return new ReplicaReport(
         shardId,
@@ -108,23 +121,24 @@ final class ReplicaCheck {
             || listOtherMembers().stream()
                 .filter(findLatestMembership(collectReports()).voters()::contains)
                 .allMatch(voterId -> witnesses.apply(voterId).uncheckedPosition == null);
-    raft.describeDisk(diskId, isExamined && !isLost);
+    raft.describeDisk(diskId, isExamined && !isLost());
   }
 
-  /** Has no effect unless {@link #isConfirmationRequired}. */
+  /** Requires {@link #isConfirmationRequired}. */
   void confirmDisk() {
-    if (isConfirmationRequired) {
-      isConfirmationRequired = false;
-      confirmedIncarnations.addAll(listIncarnations(collectReports()));
-      raft.confirmDisk(confirmedIncarnations);
-      describeDisk();
-      host.countEvent("replicas_confirmed");
-      LOGGER.warn("Shard {} votes again, because an operator has confirmed its disk", shardId);
-    }
+    isConfirmationRequired = false;
+    confirmedIncarnations.addAll(listIncarnations(collectReports()));
+    raft.confirmDisk(confirmedIncarnations);
+    describeDisk();
+    host.countEvent("replicas_confirmed");
+    LOGGER.warn(
+        "Shard {} votes again, because an operator has confirmed its disk{}",
+        shardId,
+        isSuspect() ? " and has accepted a possible loss of commits" : "");
   }
 
   private boolean isKnownToLackData() {
-    return isLost || raft.isDiskSuperseded(diskId);
+    return isLost() || raft.isDiskSuperseded(diskId);
   }
 
   /** Returns whether the reachable voters have no leader, and would be a quorum once confirmed. */

@@ -46,6 +46,9 @@ public final class RestartCheck {
 
     /** Removes {@code shardId} from the lost shards of the node record. */
     void completeRecovery(int shardId, Runnable onDurable);
+
+    /** Calls {@link RestartCheck#markReplicasSuspect} on each loop of the node. */
+    void reportOldDisk();
   }
 
   private final Host host;
@@ -91,7 +94,7 @@ public final class RestartCheck {
     uncheckedCount++;
     if (isStarted) {
       // An earlier replica on this endpoint may have voted, and was deleted.
-      replica.isLost = true;
+      replica.condition = DataCondition.LOST;
       newReplicas.add(replica);
       host.countEvent("replicas_created");
       saveState();
@@ -119,12 +122,6 @@ public final class RestartCheck {
   public void start(List<Integer> lostShardIds, Set<Integer> lostLogShardIds) {
     this.lostShardIds = lostShardIds;
     isStarted = true;
-    if (log.hasUnverifiedTail()) {
-      host.countEvent(CounterNames.UNVERIFIED_LOG_TAILS);
-      LOGGER.info(
-          "The log of {} was not closed. Its tail after the last valid batch is discarded",
-          Endpoints.formatEndpoint(endpoint));
-    }
     boolean isLogNew = log.getCheckState().length == 0;
     CheckState state = CheckState.decode(log.getCheckState());
     state
@@ -133,15 +130,32 @@ public final class RestartCheck {
     for (ReplicaCheck replica : replicas) {
       // A log that does not list the replica has deleted it, or has yet to receive it.
       // The node record lags behind the log, which holds the verdict from its first batch on.
-      replica.isLost =
-          state
-                  .isLostByShardId()
-                  .getOrDefault(
-                      replica.shardId, !isLogNew || lostShardIds.contains(replica.shardId))
-              || lostLogShardIds.contains(replica.shardId);
+      DataCondition unlistedCondition =
+          isLogNew && !lostShardIds.contains(replica.shardId)
+              ? DataCondition.INTACT
+              : DataCondition.LOST;
+      replica.condition =
+          lostLogShardIds.contains(replica.shardId)
+              ? DataCondition.LOST
+              : state.conditionsByShardId().getOrDefault(replica.shardId, unlistedCondition);
       replica.listOtherMembers().forEach(transport::getWitness);
     }
+    for (Witness witness : transport.getWitnesses()) {
+      witness.confirmedPosition = state.confirmedPositions().get(witness.peer.getEndpoint());
+    }
+    if (log.hasUnverifiedTail()) {
+      host.countEvent(CounterNames.UNVERIFIED_LOG_TAILS);
+      LOGGER.warn(
+          "The log of {} ends with a torn write or with damage, or an earlier release did not close it. Its replicas may lack their last entries",
+          Endpoints.formatEndpoint(endpoint));
+      uncheckedReplicas.forEach(ReplicaCheck::markSuspect);
+    }
+    saveState();
+  }
 
+  /** Records a sign that the replicas which are not admitted yet have lost data. */
+  public void markReplicasSuspect() {
+    uncheckedReplicas.forEach(ReplicaCheck::markSuspect);
     saveState();
   }
 
@@ -175,9 +189,34 @@ public final class RestartCheck {
     return replicas.stream().filter(ReplicaCheck::isConfirmationRequired).count();
   }
 
-  /** Applies an operator's confirmation to the replicas that wait for it now. */
-  public void confirmDisk() {
-    replicas.forEach(ReplicaCheck::confirmDisk);
+  /** Is like {@link #getUnconfirmedCount}, but counts only those that may have lost data. */
+  public long getSuspectCount() {
+    return replicas.stream()
+        .filter(replica -> replica.isConfirmationRequired() && replica.isSuspect())
+        .count();
+  }
+
+  /**
+   * Applies an operator's confirmation to the replicas that wait for it now.
+   *
+   * @param isDataLossAccepted whether it also applies to those that may have lost data
+   */
+  public void confirmDisk(boolean isDataLossAccepted) {
+    List<ReplicaCheck> confirmedReplicas =
+        replicas.stream()
+            .filter(ReplicaCheck::isConfirmationRequired)
+            .filter(replica -> isDataLossAccepted || !replica.isSuspect())
+            .toList();
+    if (confirmedReplicas.isEmpty()) {
+      return;
+    }
+    for (Witness witness : transport.getWitnesses()) {
+      if (witness.confirmedPosition == null) {
+        witness.confirmedPosition = witness.uncheckedPosition;
+      }
+    }
+    saveState();
+    confirmedReplicas.forEach(ReplicaCheck::confirmDisk);
   }
 
   public RaftTransport getTransport() {
@@ -217,7 +256,7 @@ public final class RestartCheck {
   }
 
   private void finishCheck(ReplicaCheck replica) {
-    replica.isLost = false;
+    replica.condition = DataCondition.INTACT;
     uncheckedReplicas.remove(replica);
     raiseIncarnationIfChecked();
     saveState();
@@ -247,7 +286,6 @@ public final class RestartCheck {
               log.getIncarnation() + 1,
               host.getClusterMap().getEpoch() << INCARNATION_EPOCH_SHIFT));
       log.runAfterDurable(transport::publishPosition);
-      log.runAfterDurable(log::markTailVerified);
     }
   }
 
@@ -288,9 +326,24 @@ public final class RestartCheck {
       if (report.witnessedPosition().compareTo(witness.uncheckedPosition) > 0) {
         recordOldDisk(witness.peer, witness.uncheckedPosition, report.witnessedPosition());
       }
+      verifyConfirmation(witness, report.witnessedPosition());
       witness.uncheckedPosition = null;
       saveState();
       log.runAfterDurable(() -> witness.canSendPositions = true);
+    }
+  }
+
+  private void verifyConfirmation(Witness witness, DurablePosition witnessedPosition) {
+    DurablePosition confirmedPosition = witness.confirmedPosition;
+    witness.confirmedPosition = null;
+    if (confirmedPosition != null && witnessedPosition.compareTo(confirmedPosition) > 0) {
+      host.countEvent(CounterNames.FALSE_CONFIRMATIONS);
+      LOGGER.error(
+          "An operator has confirmed the disk of {} at {}, but {} has seen {}. Acknowledged commits may be lost",
+          Endpoints.formatEndpoint(endpoint),
+          confirmedPosition,
+          witness.peer,
+          witnessedPosition);
     }
   }
 
@@ -305,9 +358,11 @@ public final class RestartCheck {
         witnessedPosition,
         uncheckedReplicas.size());
     for (ReplicaCheck replica : uncheckedReplicas) {
-      replica.isLost = true;
+      replica.condition = DataCondition.LOST;
       replica.describeDisk();
     }
+    // The other loops share the disk, but their peers may have seen none of their lost writes.
+    host.reportOldDisk();
     // The peer ignores positions below its memory. The verdict is in the same batch as this record.
     if (witnessedPosition.incarnation() >= log.getIncarnation()) {
       log.setIncarnation(witnessedPosition.incarnation() + 1);
@@ -316,12 +371,17 @@ public final class RestartCheck {
 
   private void saveState() {
     CheckState state = CheckState.createEmpty(diskId);
-    replicas.forEach(replica -> state.isLostByShardId().put(replica.shardId, replica.isLost));
+    replicas.forEach(
+        replica -> state.conditionsByShardId().put(replica.shardId, replica.condition));
     // After a restart, a position that no replica awaits would mark the checked ones as old.
-    boolean arePositionsRequired = uncheckedReplicas.stream().anyMatch(replica -> !replica.isLost);
+    boolean arePositionsRequired =
+        uncheckedReplicas.stream().anyMatch(replica -> !replica.isLost());
     for (Witness witness : transport.getWitnesses()) {
       if (witness.uncheckedPosition != null && arePositionsRequired) {
         state.uncheckedPositions().put(witness.peer.getEndpoint(), witness.uncheckedPosition);
+      }
+      if (witness.confirmedPosition != null) {
+        state.confirmedPositions().put(witness.peer.getEndpoint(), witness.confirmedPosition);
       }
     }
     log.saveCheckState(state.encodeToBytes());

@@ -23,7 +23,13 @@ final class Witness {
   @Nullable DurablePosition uncheckedPosition;
 
   /**
-   * Whether the result of that comparison is durable. A position sent earlier could replace the
+   * The position that an operator has confirmed while the peer had not answered, or null. If the
+   * peer remembers a later one, the confirmation was false.
+   */
+  @Nullable DurablePosition confirmedPosition;
+
+  /**
+   * Whether the results of these comparisons are durable. A position sent earlier could replace the
    * evidence of an old disk, or look like such evidence after another restart.
    */
   boolean canSendPositions;

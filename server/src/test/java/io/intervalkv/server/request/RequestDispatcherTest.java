@@ -419,7 +419,7 @@ class RequestDispatcherTest {
     }
 
     @Override
-    public void confirmNodeDisk() {
+    public void confirmNodeDisk(boolean isDataLossAccepted) {
       throw new UnsupportedOperationException();
     }
 

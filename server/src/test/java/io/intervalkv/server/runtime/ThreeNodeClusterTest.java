@@ -310,7 +310,7 @@ class ThreeNodeClusterTest {
   private void confirmDisk(int nodeId) throws InterruptedException {
     waitUntil(
         () -> getCounter(nodeId, CounterNames.UNCONFIRMED_REPLICAS) == TestCluster.SHARD_COUNT + 1);
-    client.requestStatus(nodeId, new Request.ConfirmDisk());
+    client.requestStatus(nodeId, new Request.ConfirmDisk(/* isDataLossAccepted= */ false));
   }
 
   private void verifyValues() {

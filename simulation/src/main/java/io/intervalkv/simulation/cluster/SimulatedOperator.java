@@ -67,14 +67,19 @@ public final class SimulatedOperator {
   }
 
   /**
-   * Confirms each disk for which {@code status} would name the command, if the confirmation is
-   * true: the logs have lost nothing, and no second process has the node's id.
+   * Confirms each disk for which {@code status} would name the command, unless it was rolled back
+   * or a second process has the node's id. The operator cannot see corruption, and so confirms a
+   * corrupt disk too. A possible loss is accepted only if the logs have lost nothing.
    */
   public void confirmDisksPeriodically(Duration interval) {
     if (!haveFaultsStopped || !cluster.getNodes().stream().allMatch(SimulatedNode::isRunning)) {
-      cluster.getNodes().stream()
-          .filter(node -> node.isConfirmationRequired() && !node.isMissingLogData())
-          .forEach(SimulatedNode::confirmDisk);
+      for (SimulatedNode node : cluster.getNodes()) {
+        if (node.hasSuspectReplica() && !node.isMissingLogData()) {
+          node.confirmDiskAcceptingDataLoss();
+        } else if (node.isConfirmationRequired() && node.isConfirmableInGoodFaith()) {
+          node.confirmDisk();
+        }
+      }
     }
     cluster.getScheduler().schedule(interval.toNanos(), () -> confirmDisksPeriodically(interval));
   }

@@ -47,15 +47,26 @@ final class DiskDamage {
             : backup);
   }
 
-  /** Stops the node and changes one byte, or returns false unless its cluster has formed. */
+  /**
+   * Stops the node and damages one byte or one write, or returns false unless its cluster has
+   * formed.
+   */
   boolean corruptFile(SimulatedNode node) {
     if (!isInFormedCluster(node)) {
       return false;
     }
-    node.replaceDisk(node.getDisk());
+    if (random.nextBoolean()) {
+      node.cutPower();
+    }
+    node.stopForCorruption();
     if (random.nextBoolean()) {
       trace.recordEvent("node.corrupted_last_write", node.getMachine());
-      Draws.drawElement(random, node.getDisk().logDirectories()).corruptLastWrite();
+      InMemoryDirectory log = Draws.drawElement(random, node.getDisk().logDirectories());
+      if (random.nextBoolean()) {
+        log.corruptLastWrite();
+      } else {
+        log.eraseLastWrite();
+      }
       return true;
     }
     InMemoryDirectory directory = Draws.drawElement(random, node.getDisk().listDirectories());

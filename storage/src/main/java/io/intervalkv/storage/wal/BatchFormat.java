@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * The frame of a batch: checksum, record bytes, segment salt, sequence number, records, padding.
  * The salt is random for each use of a segment file, so neither the stale content of a recycled
  * file nor bytes inside a user's value form a valid batch.
+ *
+ * <p>A <em>terminator</em> is a frame without records in the sector that the next batch will
+ * overwrite. While it is intact, no batch was synced there. Damage can destroy a terminator but
+ * cannot create one, so it never makes a shortened log look complete.
  */
 final class BatchFormat {
   static final int HEADER_BYTES = 24;
@@ -18,11 +22,16 @@ final class BatchFormat {
   static final int RECORD_BYTES_OFFSET = 4;
   static final int SALT_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 16;
+  private static final long TERMINATOR_SEQUENCE = 0;
   private static final int MAX_RECORD_BYTES = 1 << 30;
   private static final byte[] ZEROS = new byte[LogSettings.MAX_SECTOR_BYTES];
 
   /** Its {@code records} are valid until the next use of the segment reader. */
-  record Batch(long sequence, BinaryReader records, int sizeBytes) {}
+  record Batch(long sequence, BinaryReader records, int sizeBytes) {
+    boolean isTerminator() {
+      return sequence == TERMINATOR_SEQUENCE && sizeBytes == HEADER_BYTES;
+    }
+  }
 
   private BatchFormat() {}
 
@@ -49,6 +58,19 @@ final class BatchFormat {
   /** Appends zeros up to {@code paddedBytes}, after {@link #endRecords}. They have no checksum. */
   static void padBatch(BinaryWriter writer, int paddedBytes) {
     writer.writeRawBytes(ZEROS, 0, paddedBytes - writer.getSize());
+  }
+
+  /**
+   * Appends a terminator after {@link #padBatch}. It fills its sector, because the kernel reads a
+   * page from the disk before it writes a part of it.
+   */
+  static void appendTerminator(BinaryWriter writer, long salt, int sectorBytes) {
+    int start = writer.getSize();
+    writer.writeRawBytes(ZEROS, 0, Math.max(sectorBytes, HEADER_BYTES));
+    ByteBuffer.wrap(writer.getBuffer())
+        .putLong(start + SALT_OFFSET, salt)
+        .putLong(start + SEQUENCE_OFFSET, TERMINATOR_SEQUENCE);
+    writer.setInt(start, computeChecksum(writer.getBuffer(), start, HEADER_BYTES));
   }
 
   /** Returns the batch at {@code fileOffset}, or null if no valid batch starts there. */

@@ -12,9 +12,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records the last synced batch outside the segments, so that recovery does not mistake its damage
- * for a torn write. The record is current after a stop or a crash of the process. It is synced only
- * when the log opens and closes, so after a power loss it is a lower bound. Blocking.
+ * Records the last synced batch outside the segments. It proves that a missing batch was lost,
+ * which a missing terminator only makes possible. The record is current after a stop or a crash of
+ * the process. It is synced only when the log opens and closes, so after a power loss it is a lower
+ * bound. Blocking.
  */
 final class EndRecordFile {
   static final String NAME = "end";

@@ -4,7 +4,9 @@ import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.wal.BatchFormat.Batch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * Replays the segments of a log, one batch in memory at a time. A batch is written only after its
  * predecessor is durable, so only the last one can be torn: damage before a valid batch is a gap,
  * after which each group's last position is unknown until a record shows it. So is the absence of a
- * batch that the end record names. Blocking.
+ * batch that the end record names.
+ *
+ * <p>The end of the log is <em>verified</em> if terminators or a final end record prove that no
+ * later batch was acknowledged. Otherwise a torn write and a batch that was damaged after its sync
+ * are both possible. Blocking.
  */
 final class LogRecovery {
   private final LogState state;
@@ -24,6 +30,9 @@ final class LogRecovery {
 
   private final List<BitCorrection> corrections = new ArrayList<>();
   private long lastSequence;
+
+  /** Whether the last used segment and each later one exist, and end with a terminator. */
+  private boolean isTailTerminated;
 
   /** A finding since the last valid batch. The next one shows whether it has cost a batch. */
   private @Nullable CorruptStorageException pendingError;
@@ -52,19 +61,30 @@ final class LogRecovery {
   /** Applies all valid batches to the state. Modifies no file. */
   void replaySegments(SegmentFiles files) {
     List<Long> numbers = files.readSegmentNumbers();
+    Map<Long, Segment> segments = new HashMap<>();
     for (long number : numbers) {
       Segment segment = files.openSegment(number);
       if (segment == null) {
         pendingError = new CorruptStorageException(files.describeSegment(number), "it is missing");
       } else {
+        segments.put(number, segment);
         replaySegment(segment);
       }
     }
     if (lastSequence < end.syncedSequence()) {
       recordLostTail(files);
-    } else if (pendingError != null && !isEndVerified()) {
+    } else if (pendingError != null && !isEndFinal()) {
       recordGap(pendingError);
     }
+    long lastUsedNumber = usedSegments.isEmpty() ? 0 : usedSegments.getLast().number;
+    // Without the manifest, the absence of the last segment would go unnoticed.
+    isTailTerminated =
+        numbers.isEmpty()
+            || (files.hasIntactManifest()
+                && numbers.stream()
+                    .filter(number -> number >= lastUsedNumber)
+                    .map(segments::get)
+                    .allMatch(segment -> segment != null && segment.isTerminated()));
     // Segments are recycled only behind one that holds a durable batch.
     if (gapError == null
         && !numbers.isEmpty()
@@ -80,15 +100,28 @@ final class LogRecovery {
     corrections.forEach(BitCorrection::repairFile);
   }
 
-  /** Makes the last batch durable, unless the end record shows that it is. */
+  /**
+   * Makes the last batch durable, unless the end record shows that it is. If the end is unverified,
+   * that batch loses its terminator, because recovery is about to free the later segments, and the
+   * next recovery must reach the same result without them.
+   */
   void syncLastBatch(SegmentFiles files) {
-    if (lastSequence > end.syncedSequence()) {
-      files.rewriteSegment(usedSegments.getLast());
+    if (usedSegments.isEmpty()) {
+      return;
+    }
+    Segment segment = usedSegments.getLast();
+    boolean shouldKeepTerminator = segment.isTerminated() && isEndVerified();
+    if (lastSequence > end.syncedSequence() || (segment.isTerminated() && !isEndVerified())) {
+      files.rewriteSegment(segment, shouldKeepTerminator);
     }
   }
 
   /** Returns whether no acknowledged batch can have followed the replayed ones. */
   boolean isEndVerified() {
+    return isEndFinal() || (isTailTerminated && lastSequence >= end.syncedSequence());
+  }
+
+  private boolean isEndFinal() {
     return end.isFinal() && lastSequence == end.syncedSequence();
   }
 
@@ -103,6 +136,13 @@ final class LogRecovery {
       }
       if (batch == null) {
         fileOffset += segment.alignmentBytes;
+        continue;
+      }
+      if (batch.isTerminator()) {
+        if (segment.terminatorOffset < segment.getEndOffset()) {
+          segment.terminatorOffset = fileOffset;
+        }
+        fileOffset += segment.getTerminatorBytes();
         continue;
       }
       if (!segment.isSaltKnown && batch.sequence() <= lastSequence) {
@@ -122,7 +162,8 @@ final class LogRecovery {
 
   private @Nullable Batch correctBatch(Segment segment, long fileOffset) {
     BitCorrection correction = BitCorrection.findCorrection(segment, fileOffset);
-    if (correction != null && correction.isProven()) {
+    // Each byte of a terminator is known, so it needs no second checksum.
+    if (correction != null && (correction.isProven() || correction.getBatch().isTerminator())) {
       corrections.add(correction);
       return correction.getBatch();
     }

@@ -47,6 +47,9 @@ final class Segment {
    */
   boolean isOutdated;
 
+  /** Set by recovery: the offset of the first terminator after the last valid batch, or -1. */
+  long terminatorOffset = -1;
+
   Segment(
       long number,
       long salt,
@@ -72,6 +75,15 @@ final class Segment {
   /** Returns the space that a batch or a header of {@code sizeBytes} takes. */
   int alignSize(int sizeBytes) {
     return Math.ceilDiv(sizeBytes, alignmentBytes) * alignmentBytes;
+  }
+
+  int getTerminatorBytes() {
+    return alignSize(BatchFormat.HEADER_BYTES);
+  }
+
+  /** During recovery: returns whether the file proves that no further batch was synced to it. */
+  boolean isTerminated() {
+    return isSaltKnown && terminatorOffset == getEndOffset();
   }
 
   /** Returns the file offset of the first batch. */

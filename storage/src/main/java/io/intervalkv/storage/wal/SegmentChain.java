@@ -74,10 +74,11 @@ final class SegmentChain {
   Segment selectSegment(int batchBytes) {
     Segment activeSegment = segments.getLast();
     boolean isPreallocated = activeSegment.initialFileBytes >= settings.segmentBytes();
+    int writeBytes = activeSegment.alignSize(batchBytes) + activeSegment.getTerminatorBytes();
     if (nextSegment != null
         && (!isPreallocated
             || activeSegment.isDamaged
-            || activeSegment.getEndOffset() + batchBytes > settings.segmentBytes())) {
+            || activeSegment.getEndOffset() + writeBytes > settings.segmentBytes())) {
       nextSegment.startAddress = activeSegment.getEndAddress();
       segments.add(nextSegment);
       nextSegment = null;

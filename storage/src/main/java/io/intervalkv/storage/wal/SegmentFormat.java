@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes and reads the header of a segment file. Blocking. */
 final class SegmentFormat {
-  static final FileFormat FORMAT = new FileFormat(0x494B5653, 1, 2); // "IKVS"
+  static final FileFormat FORMAT = new FileFormat(0x494B5653, 1, 3); // "IKVS"
 
   private record Header(long number, long salt, int alignmentBytes) implements Encodable {
     static Header decode(BinaryReader reader, int version) {
@@ -39,13 +39,19 @@ final class SegmentFormat {
 
   private SegmentFormat() {}
 
-  /** Writes the whole first sector, so that no stale batch of version 1 remains in it. */
-  static void writeHeader(StorageFile file, long number, long salt, int sectorBytes) {
+  /**
+   * Writes the header and a terminator. The header fills its sector, so that no stale batch of
+   * version 1 remains in it.
+   */
+  static void writeEmptySegment(StorageFile file, long number, long salt, int sectorBytes) {
     byte[] sector =
         Arrays.copyOf(
             FORMAT.encodeEnvelope(new Header(number, salt, sectorBytes)),
-            Math.max(sectorBytes, Segment.HEADER_BYTES));
-    file.writeBytes(0, sector, 0, sector.length);
+            Math.ceilDiv(Segment.HEADER_BYTES, sectorBytes) * sectorBytes);
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeRawBytes(sector, 0, sector.length);
+    BatchFormat.appendTerminator(writer, salt, sectorBytes);
+    file.writeBytes(0, writer.getBuffer(), 0, writer.getSize());
   }
 
   /**

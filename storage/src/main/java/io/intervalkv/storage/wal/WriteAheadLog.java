@@ -45,7 +45,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final EntryRelocator relocator;
   private final EndRecordFile endRecord;
   private final long initialEndAddress;
-  private volatile boolean hasUnverifiedTail;
+  private final boolean hasUnverifiedTail;
 
   /**
    * Opens or creates a log. Blocks, may run on any thread, and calls neither the loop nor the
@@ -100,7 +100,9 @@ public final class WriteAheadLog implements AutoCloseable {
     List<Segment> usedSegments = recovery.getUsedSegments();
     Map<Integer, LogPosition> appliedPositions =
         LogCheck.selectAppliedPositions(state, files, host, recovery.getGapError());
-    hasUnverifiedTail = !recovery.isEndVerified() && !files.listSegmentNumbers().isEmpty();
+    hasUnverifiedTail =
+        !recovery.isEndVerified()
+            || (recovery.getGapError() == null && isAnyStateAhead(appliedPositions));
 
     recovery.writeCorrections();
     recovery.syncLastBatch(files);
@@ -133,17 +135,26 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   /**
-   * Returns whether recovery has discarded whatever followed the last valid batch without proof
-   * that it was never acknowledged, because the log was not closed. This lasts across restarts,
-   * until {@link #markTailVerified}.
+   * Returns whether a group has applied entries that its log lacks, as after a rollback of the log
+   * alone. A crash just after a snapshot install has the same result.
+   */
+  private boolean isAnyStateAhead(Map<Integer, LogPosition> appliedPositions) {
+    return appliedPositions.entrySet().stream()
+        .anyMatch(
+            applied -> {
+              long lastIndex = state.getOrCreateGroup(applied.getKey()).getLastIndex();
+              // An empty log belongs to a replica that is being created or removed.
+              return lastIndex > 0 && lastIndex < applied.getValue().index();
+            });
+  }
+
+  /**
+   * Returns whether recovery found no proof that the last valid batch is the last acknowledged one.
+   * Each opening reports this until a new batch is durable, so the host must record it in the first
+   * one.
    */
   public boolean hasUnverifiedTail() {
     return hasUnverifiedTail;
-  }
-
-  /** Reports that each group holds all of its commits, whatever recovery has discarded. */
-  public void markTailVerified() {
-    hasUnverifiedTail = false;
   }
 
   public LogScrubber getScrubber() {
@@ -312,7 +323,7 @@ public final class WriteAheadLog implements AutoCloseable {
   public void close() {
     guard.close();
     try {
-      endRecord.closeFile(!hasUnverifiedTail);
+      endRecord.closeFile(!hasUnverifiedTail || committer.getSyncCount() > 0);
     } catch (StorageIoException exception) {
       LOGGER.warn("{}. The next start cannot verify the end of the log", exception.getMessage());
     }

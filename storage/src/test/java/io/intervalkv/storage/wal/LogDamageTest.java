@@ -207,24 +207,6 @@ class LogDamageTest {
   }
 
   @Test
-  void remembersUnverifiedTailAcrossCleanStops() {
-    log.close();
-    reopenLog(directory, 0);
-    assertThat(log.hasUnverifiedTail()).isFalse();
-    directory.simulatePowerLoss();
-    for (int restartCount = 0; restartCount < 2; restartCount++) {
-      reopenLog(directory, 0);
-      assertThat(log.hasUnverifiedTail()).isTrue();
-      log.close();
-    }
-    reopenLog(directory, 0);
-    log.markTailVerified();
-    log.close();
-    reopenLog(directory, 0);
-    assertThat(log.hasUnverifiedTail()).isFalse();
-  }
-
-  @Test
   void losesNothingToAFlippedBitInAnySegmentHeader() {
     for (String name : listSegmentNames()) {
       for (int bitIndex = 0; bitIndex < Segment.HEADER_BYTES * Byte.SIZE; bitIndex++) {
@@ -573,7 +555,7 @@ class LogDamageTest {
       BatchFormat.Batch batch =
           BatchFormat.readBatch(
               reader, BatchFormat.readSalt(reader, SETTINGS.sectorBytes()), offset);
-      return batch == null ? 0 : batch.sizeBytes();
+      return batch == null || batch.isTerminator() ? 0 : batch.sizeBytes();
     }
   }
 

@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.CsvFileSource;
 
 /**
  * Builds a log from the input, and opens it. The input is a sequence of steps that append records
- * in batches with valid checksums, which a fuzzer could not guess, or that damage a file.
+ * in batches with valid checksums, which a fuzzer could not guess, or that damage a file. A log
+ * whose tail is verified must end with the last appended batch.
  */
 public class LogRecoveryFuzzTest {
   private static final LogSettings SETTINGS = new LogSettings(LogSettings.MIN_SEGMENT_BYTES, 0);
@@ -29,6 +30,9 @@ public class LogRecoveryFuzzTest {
   private final ManualScheduler scheduler = new ManualScheduler();
   private LogPosition appliedPosition = LogPosition.START;
   private long sequence;
+
+  /** Bytes from the input can form a terminator or a batch, which damage cannot. */
+  private boolean hasChosenBytes;
 
   public static void fuzzerTestOneInput(byte[] input) {
     LogRecoveryFuzzTest test = new LogRecoveryFuzzTest();
@@ -52,6 +56,11 @@ public class LogRecoveryFuzzTest {
           case 2 -> {
             int fileOffset = input.readVarInt() % (int) segment.getFileBytes();
             byte[] bytes = input.readBytes();
+            hasChosenBytes |= bytes.length > 0;
+            if (bytes.length == 0) {
+              // Erases the rest of the file.
+              bytes = new byte[(int) segment.file.getSizeBytes() - fileOffset];
+            }
             segment.file.writeBytes(fileOffset, bytes, 0, bytes.length);
           }
           case 3, 4 -> {
@@ -78,8 +87,10 @@ public class LogRecoveryFuzzTest {
     BatchFormat.endRecords(batch);
     BatchFormat.padBatch(batch, segment.alignSize(batch.getSize()));
     BatchFormat.sealBatch(batch, segment.salt, ++sequence);
-    segment.file.writeBytes(segment.getEndOffset(), batch.getBuffer(), 0, batch.getSize());
+    long fileOffset = segment.getEndOffset();
     segment.batchBytes += batch.getSize();
+    BatchFormat.appendTerminator(batch, segment.salt, segment.alignmentBytes);
+    segment.file.writeBytes(fileOffset, batch.getBuffer(), 0, batch.getSize());
   }
 
   private void verifyRecovery() {
@@ -88,6 +99,9 @@ public class LogRecoveryFuzzTest {
       long expectedIndex = appliedPosition.index();
       for (LogEntry entry : log.takeRecoveredLog(GROUP_ID).entries()) {
         assertThat(entry.index()).isEqualTo(++expectedIndex);
+      }
+      if (!log.hasUnverifiedTail() && !hasChosenBytes) {
+        assertThat(log.getDurablePosition().batchSequence()).isEqualTo(sequence);
       }
       scheduler.runUntilIdle();
     } catch (CorruptStorageException | UnknownFormatVersionException _) {

@@ -163,7 +163,7 @@ class WriteAheadLogTest {
   void distinguishesATornTailFromDamageInsideTheLastSegment() {
     appendEntry(100);
     scheduler.runSyncs();
-    int secondBatchOffset = readFile(FIRST_SEGMENT).length;
+    int secondBatchOffset = readFile(FIRST_SEGMENT).length - SETTINGS.sectorBytes();
     InMemoryDirectory copy = directory.copyBlocks();
     appendEntry(100);
     scheduler.runSyncs();
@@ -220,14 +220,14 @@ class WriteAheadLogTest {
   void refusesAnUnknownFormatVersionWithoutModifyingFiles() {
     appendEntries(2, 200);
     byte[] header =
-        new FileFormat(SegmentFormat.FORMAT.magic(), 3)
+        new FileFormat(SegmentFormat.FORMAT.magic(), 4)
             .encodeEnvelope(writer -> writer.writeRawBytes(new byte[20], 0, 20));
     directory.openFile(FIRST_SEGMENT).writeBytes(0, header, 0, header.length);
     // Any modification would throw StorageIoException instead.
     directory.injectFault(Fault.IO_ERROR, 0);
     assertThatThrownBy(() -> openLog(directory, LogPosition.START))
         .isInstanceOf(UnknownFormatVersionException.class)
-        .hasMessageContainingAll(FIRST_SEGMENT, "format version 3", "supports version 2");
+        .hasMessageContainingAll(FIRST_SEGMENT, "format version 4", "supports version 3");
   }
 
   @Test
