@@ -21,3 +21,49 @@ bytes there anyway, and a lost sector may read as zeros.
 `remembersUnverifiedTailAcrossCleanStops`; `DiskFaultTest.ignoresConfirmationAfterUnwitnessedDamageOfLastBatch`; the texts in `DiskFaultProcessTest`.
 
 **Cost.** One write of 21 bytes to the page cache per batch. With 1 or 2 replicas, a node now stops at such damage, as at any other lost entry.
+
+## A confirmation in good faith still lost a commit
+
+**Problem.** The warning above appeared after every kill and every power loss, so it told the operator nothing. On three processes of `678d0f45`: with
+node 3 down, a commit reached nodes 1 and 2; both were killed; `end` of node 1 got its earlier content, as after a power loss; the last sectors of
+its log were zeroed. Both confirmations succeeded, `get` returned the old value, and `status` was healthy after node 2 had returned. Without the damage,
+the commit survived.
+
+**What is possible.** With one sync, the sectors of a write persist in any order. A write that lost one sector to the power loss, and a synced write
+that lost the same sector later, leave the same bytes, whatever else the write contains. So no format with one sync classifies every tail. It can only
+make most tails provably harmless, and call the rest *suspect*. A suspect replica must not be *lost*: a power loss can tear the writes of all nodes, and
+the quorum of all voters has to recover from that without an operator. Only the confirmation can refuse it.
+
+**Options.** Each figure is the median of 3,000 calls of `pwrite` and `fdatasync` on a preallocated file (ext4 on a virtual disk, a C program, the variants
+alternating every 50 calls, on a busy machine). The table has the increase over the released design, in three runs each with batches of 4 and 32 KiB. That design
+took 164 to 236 µs, and 66 to 87 µs of the thread's CPU time.
+
+| Option | Latency | CPU | Suspect after a power loss during a write |
+|---|---|---|---|
+| Sync `end` after the batch | +162 to +232 µs | +59 to +81 µs | Never |
+| A marker with the sequence number, in one of two sectors far from the batch | +24 to +37 µs | +12 to +18 µs | If the marker persists, and the batch does not |
+| **A terminator in the sector after the batch, in the same write** | -1 to +9 µs | -2 to +4 µs | If the first sector persists, and another does not |
+| Suspect each log after each power loss | 0 | 0 | Always, also if idle |
+
+The marker was the first proposal, and its argument holds. But it is a second system call and a second request to the device. The terminator inverts the
+proof: the marker shows that a batch *may exist*, and must survive its damage; the terminator shows that *none exists*, and damage may destroy it. That
+also corrects the rejection of an end mark above, which had only considered the first kind of proof. Both write 4 KiB more per sync.
+
+**`end` stays.** The plan was to delete it. A missing terminator is only a suspicion, and a node with fewer than three replicas must start despite one.
+Only `end` proves the loss after a kill or a stop, and confines it to the groups of its summary. It costs 0 to 3 µs of CPU per sync in the same runs.
+
+**Details that the tests forced or confirmed.**
+- An empty segment has a terminator too, because the next batch may be its first. Recovery frees such segments, and with them the evidence, so it first removes the terminator of the last batch.
+- The suspicion is stored for each replica in the first new batch, and ends with its admission.
+- `--accept-data-loss` exists because a member may never return, and most suspect tails are torn writes. A kill during a write of several pages can tear it too.
+
+**The rest of this kind.** Three more signs of a loss were ignored by a confirmation, and now make a replica suspect: a state that is ahead of its log; a
+peer's report that the log of *another* loop of the node is old; and a missing manifest, without which a missing last segment goes unnoticed. After a power
+loss, the summary in a stale `end` also cleared the groups of later destroyed batches; those lack a terminator now.
+
+**Reporting a false confirmation.** The returning member's discarded entries prove nothing, since each former leader has uncommitted ones. Its witnessed
+position does: the confirmed node stores the position that was confirmed until each peer has answered, and `status` reports a peer that remembers a later one.
+A rollback by only the last batch can go unreported, because a peer stores a position with its own next batch.
+
+**Tests.** `LogTailTest`; the tests of confirmations in `DiskFaultTest` and `DiskFaultProcessTest`; the simulator's fault `ERASED_LOG_TAIL`, whose operator confirms a
+corrupt disk in good faith.
