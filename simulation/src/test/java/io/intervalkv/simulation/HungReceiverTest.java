@@ -38,7 +38,7 @@ class HungReceiverTest {
     assertThat(secondReceiver.isRecovered()).isTrue();
   }
 
-  private static void writeValues(SimulatedCluster cluster) {
+  static void writeValues(SimulatedCluster cluster) {
     Database database =
         cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
     SplittableRandom random = new SplittableRandom(1);

@@ -3,6 +3,8 @@ package io.intervalkv.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.server.replica.SnapshotSettings;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
@@ -47,6 +49,21 @@ class LeakTest extends ScriptedClusterFixture {
 
     assertThat(cluster.getServerEventCount("replicas_deleted")).isPositive();
     LeakChecker.waitForRelease(cluster);
+  }
+
+  @Test
+  void releasesFinishedSnapshots() {
+    SimulatedCluster shortLogCluster =
+        SimulatedCluster.startCluster(
+            1, SnapshotProgressTest.createConfiguration(3, SnapshotSettings.DEFAULT.progressTimeout()));
+    HungReceiverTest.writeValues(shortLogCluster);
+    SimulatedNode receiver = shortLogCluster.getNodes().getFirst();
+    receiver.wipeDisk();
+    receiver.start();
+    shortLogCluster.waitUntilHealthy();
+
+    assertThat(shortLogCluster.getServerEventCount("snapshots_installed")).isPositive();
+    LeakChecker.waitForRelease(shortLogCluster);
   }
 
   @Test

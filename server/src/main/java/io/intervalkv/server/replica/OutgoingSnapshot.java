@@ -1,5 +1,6 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
@@ -29,7 +30,7 @@ final class OutgoingSnapshot {
     void handleFailure(String reason);
   }
 
-  private final EventLoop loop;
+  private final ScopedEventLoop loop;
   private final SnapshotSettings settings;
   private final ReplicaState state;
   private final Peer receiver;
@@ -42,7 +43,6 @@ final class OutgoingSnapshot {
   private boolean isStarted;
   private boolean isReading;
   private boolean hasReadLastChunk;
-  private boolean isEnded;
   private int nextChunkNumber;
   private long bytesPerSecond;
   private long nextChunkNanos;
@@ -61,7 +61,7 @@ final class OutgoingSnapshot {
       long term,
       long transferId,
       Listener listener) {
-    this.loop = loop;
+    this.loop = new ScopedEventLoop(loop, "a snapshot of shard " + shardId);
     this.settings = settings;
     this.state = state;
     this.receiver = receiver;
@@ -76,7 +76,7 @@ final class OutgoingSnapshot {
   }
 
   boolean isEnded() {
-    return isEnded;
+    return loop.isClosed();
   }
 
   boolean isAccepted() {
@@ -109,7 +109,7 @@ final class OutgoingSnapshot {
     nextChunkNanos = startNanos;
     state.openSnapshot(
         openedReader -> {
-          if (isEnded) {
+          if (isEnded()) {
             openedReader.close();
             return;
           }
@@ -121,7 +121,7 @@ final class OutgoingSnapshot {
   }
 
   void cancel() {
-    isEnded = true;
+    loop.close();
     unacknowledgedChunks.clear();
     if (reader != null) {
       reader.close();

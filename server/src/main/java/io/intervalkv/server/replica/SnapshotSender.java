@@ -119,8 +119,15 @@ final class SnapshotSender {
     return index;
   }
 
+  void tick(long nowNanos) {
+    if (!transfersByMemberId.isEmpty()) {
+      transfersByMemberId.values().removeIf(OutgoingSnapshot::isEnded);
+    }
+    expireCatchUps(nowNanos);
+  }
+
   /** Stops retaining entries for followers that have caught up, or whose lag has not decreased. */
-  void expireCatchUps(long nowNanos) {
+  private void expireCatchUps(long nowNanos) {
     if (catchUpsByMemberId.isEmpty()) {
       return;
     }

@@ -75,6 +75,7 @@ public final class BucketMap<K, V> {
   }
 
   /** Adds an entry for {@code key}, which must have none. */
+  @SuppressWarnings("ReferenceEquality") // Only the shared array must not be written.
   public void addEntry(K key, V value) {
     if (getValue(key) != null) {
       throw new InvariantViolationError("second entry for " + key);
