@@ -53,6 +53,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Large values beside small transactions](large-values.md)
 - [Write stalls in a bulk load](bulk-loads.md)
 - [One memory bound per node](memory-bound.md)
+- [Timers that end with their owner](timer-scopes.md)
 
 ## Clients and overload
 

@@ -3,13 +3,13 @@ package io.intervalkv.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.intervalkv.simulation.cluster.SimulatedCluster;
-import io.intervalkv.server.replica.SnapshotSettings;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
+import io.intervalkv.server.replica.SnapshotSettings;
 import io.intervalkv.simulation.check.LeakChecker;
 import io.intervalkv.simulation.check.PlacementConvergence;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.time.Duration;
@@ -55,7 +55,9 @@ class LeakTest extends ScriptedClusterFixture {
   void releasesFinishedSnapshots() {
     SimulatedCluster shortLogCluster =
         SimulatedCluster.startCluster(
-            1, SnapshotProgressTest.createConfiguration(3, SnapshotSettings.DEFAULT.progressTimeout()));
+            1,
+            SnapshotProgressTest.createConfiguration(
+                3, SnapshotSettings.DEFAULT.progressTimeout()));
     HungReceiverTest.writeValues(shortLogCluster);
     SimulatedNode receiver = shortLogCluster.getNodes().getFirst();
     receiver.wipeDisk();

@@ -1,8 +1,8 @@
 package io.intervalkv.server.replica;
 
-import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame.SnapshotAck;
