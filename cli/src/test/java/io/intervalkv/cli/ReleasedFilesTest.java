@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.backup.Export;
+import io.intervalkv.backup.TransferSettings;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
@@ -64,6 +66,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReleasedFilesTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final List<String> PHASES = List.of("flushed", "logged");
+  private static final int UNDECIDED_ROW_COUNT = 12;
   private static final int NODE_RECORD_MAGIC = 0x494B564E;
 
   @Parameter(0)
@@ -112,6 +115,9 @@ class ReleasedFilesTest {
         verifyIdempotencyRows(database);
         verifyRows(database);
         verifyOutcomes(database);
+        if (startCount == 0) {
+          verifyExport(database, UNDECIDED_ROW_COUNT);
+        }
         assertThat(incrementCounter(database)).isEqualTo(startCount);
       }
       stopNodes();
@@ -144,7 +150,7 @@ class ReleasedFilesTest {
   }
 
   @Test
-  void restoresBackup() {
+  void restoresBackup() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start();
         Database database = cluster.connect()) {
       Commands.runClient(
@@ -152,6 +158,7 @@ class ReleasedFilesTest {
           .assertTransferSuccess();
       verifyIdempotencyRows(database);
       verifyRows(database);
+      verifyExport(database, 0);
     }
   }
 
@@ -201,6 +208,17 @@ class ReleasedFilesTest {
     assertThat(view.scan(ScanQuery.of(Key.of("queue"))).rows()).hasSize(queueRowCount);
   }
 
+  /** Requires the rows that the earlier release has exported, and no further one. */
+  private void verifyExport(Database database, int laterRowCount) throws Exception {
+    Path file = directory.resolve("new-export.jsonl");
+    Export.exportRows(
+        database, file, List.of(), TIMEOUT, new TransferSettings(4, null, null, false, TIMEOUT, _ -> {}));
+    List<String> expectedLines = Files.readAllLines(directory.resolve("export.jsonl"));
+    assertThat(Files.readAllLines(file))
+        .containsAll(expectedLines)
+        .hasSize(expectedLines.size() + laterRowCount);
+  }
+
   private static void verifyValues(ReadView view, String phase, int rowCount) {
     for (int index = 0; index < rowCount; index++) {
       assertThat(view.get(Key.of(phase + "/value" + index)))
@@ -223,7 +241,7 @@ class ReleasedFilesTest {
   }
 
   private void verifyOutcomes(Database database) throws IOException {
-    verifyValues(database.beginSnapshotTransaction(), "undecided", 12);
+    verifyValues(database.beginSnapshotTransaction(), "undecided", UNDECIDED_ROW_COUNT);
     Properties ids = new Properties();
     try (Reader reader = Files.newBufferedReader(directory.resolve("ids.properties"))) {
       ids.load(reader);

@@ -79,7 +79,7 @@ class SingleNodeUpgradeTest {
   @Test
   void correctsOneBitThatASecondChecksumProves() throws Exception {
     extractArchive("678d0f45");
-    damageValue(1, Damage.ONE_BIT);
+    injectDamage(findValueOffset(), Damage.ONE_BIT);
 
     try (NodeServer _ = startNode()) {
       verifyRows();
@@ -88,22 +88,31 @@ class SingleNodeUpgradeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "5712d50,1,SYNDROME_OF_ONE_BIT",
-    "5712d50,5,ONE_BIT",
-    "5712d50,5,EIGHT_BYTES",
-    "54dd0cf3,1,SYNDROME_OF_ONE_BIT",
-    "54dd0cf3,1,ONE_BIT",
-    "54dd0cf3,5,SYNDROME_OF_ONE_BIT",
-    "54dd0cf3,5,EIGHT_BYTES",
-    "678d0f45,1,SYNDROME_OF_ONE_BIT",
-    "678d0f45,5,EIGHT_BYTES"
+    "5712d50,SYNDROME_OF_ONE_BIT",
+    "54dd0cf3,SYNDROME_OF_ONE_BIT",
+    "54dd0cf3,ONE_BIT",
+    "678d0f45,SYNDROME_OF_ONE_BIT",
+    "678d0f45,EIGHT_BYTES"
   })
-  void refusesDamagedLogOfTheLastLoopAndModifiesNoFile(String commit, int rowIndex, Damage damage)
-      throws Exception {
+  void refusesDamagedValueOfTheLastLoop(String commit, Damage damage) throws Exception {
     extractArchive(commit);
-    damageValue(rowIndex, damage);
-    Map<Path, ByteBuffer> expectedFiles = readFiles();
+    injectDamage(findValueOffset(), damage);
 
+    assertRefusedWithoutModification();
+  }
+
+  /** The segments of these releases end with their last batch, whose header stays intact here. */
+  @ParameterizedTest
+  @CsvSource({"5712d50,ONE_BIT", "5712d50,EIGHT_BYTES", "54dd0cf3,EIGHT_BYTES"})
+  void refusesDamagedLastBatchWithoutAnEndRecord(String commit, Damage damage) throws Exception {
+    extractArchive(commit);
+    injectDamage((int) Files.size(getFirstSegment(1)) - 2 * Long.BYTES, damage);
+
+    assertRefusedWithoutModification();
+  }
+
+  private void assertRefusedWithoutModification() throws IOException {
+    Map<Path, ByteBuffer> expectedFiles = readFiles();
     assertThatThrownBy(() -> startNode().close())
         .isInstanceOf(NodeStartupException.class)
         .hasCauseInstanceOf(CorruptStorageException.class)
@@ -136,10 +145,13 @@ class SingleNodeUpgradeTest {
     }
   }
 
-  /** Requires a row of loop 1. */
-  private void damageValue(int rowIndex, Damage damage) throws IOException {
+  private int findValueOffset() throws IOException {
+    return Files.readString(getFirstSegment(1), ISO_8859_1).indexOf("value1");
+  }
+
+  /** Damages the first segment of loop 1. */
+  private void injectDamage(int offset, Damage damage) throws IOException {
     byte[] bytes = Files.readAllBytes(getFirstSegment(1));
-    int offset = new String(bytes, ISO_8859_1).indexOf("value" + rowIndex);
     BitSet.valueOf(new long[] {damage.mask}).stream()
         .forEach(
             bitIndex ->
