@@ -212,7 +212,11 @@ class ReleasedFilesTest {
   private void verifyExport(Database database, int laterRowCount) throws Exception {
     Path file = directory.resolve("new-export.jsonl");
     Export.exportRows(
-        database, file, List.of(), TIMEOUT, new TransferSettings(4, null, null, false, TIMEOUT, _ -> {}));
+        database,
+        file,
+        List.of(),
+        TIMEOUT,
+        new TransferSettings(4, null, null, false, TIMEOUT, _ -> {}));
     List<String> expectedLines = Files.readAllLines(directory.resolve("export.jsonl"));
     assertThat(Files.readAllLines(file))
         .containsAll(expectedLines)
