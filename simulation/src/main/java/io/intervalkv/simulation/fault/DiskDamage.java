@@ -48,25 +48,17 @@ final class DiskDamage {
   }
 
   /**
-   * Stops the node and damages one byte or one write, or returns false unless its cluster has
+   * Stops the node and changes one byte, or returns false unless its cluster has
    * formed.
    */
   boolean corruptFile(SimulatedNode node) {
     if (!isInFormedCluster(node)) {
       return false;
     }
-    if (random.nextBoolean()) {
-      node.cutPower();
-    }
     node.stopForCorruption();
     if (random.nextBoolean()) {
       trace.recordEvent("node.corrupted_last_write", node.getMachine());
-      InMemoryDirectory log = Draws.drawElement(random, node.getDisk().logDirectories());
-      if (random.nextBoolean()) {
-        log.corruptLastWrite();
-      } else {
-        log.eraseLastWrite();
-      }
+      Draws.drawElement(random, node.getDisk().logDirectories()).corruptLastWrite();
       return true;
     }
     InMemoryDirectory directory = Draws.drawElement(random, node.getDisk().listDirectories());
@@ -79,6 +71,21 @@ final class DiskDamage {
         }
       }
     }
+    return true;
+  }
+
+  /**
+   * Cuts the power and erases the last synced write of each log, or returns false unless the node
+   * runs in a cluster that has formed.
+   */
+  boolean eraseLogTails(SimulatedNode node) {
+    if (!isInFormedCluster(node)) {
+      return false;
+    }
+    trace.recordEvent("node.erased_log_tails", node.getMachine());
+    node.cutPower();
+    node.stopForCorruption();
+    node.getDisk().logDirectories().forEach(InMemoryDirectory::eraseLastWrite);
     return true;
   }
 

@@ -27,6 +27,11 @@ enum FaultKind {
   ABSENT_VOLUME,
   /** One byte of a log or of the node record changes. */
   CORRUPTED_FILE,
+  /**
+   * While one node is down, two others lose power. One of those returns without its last synced
+   * batches, and the other only after an operator has had time to confirm disks.
+   */
+  ERASED_LOG_TAIL,
   /** Several nodes, which keep running, get damage in the states of different shards. */
   CORRUPTED_STATES,
   /** One byte of the log of a running node changes. */
