@@ -148,7 +148,9 @@ class DiskFaultProcessTest {
       commitValues(database, 100);
       upToDateNode.start();
       waitForLogText(faultyNode, "Acknowledged commits may be lost");
+      waitUntil(WAIT_TIMEOUT, () -> database.getClusterStatus().isHealthy());
       assertThat(Commands.runClient(addresses, "status").getStdout())
+          .contains(": degraded")
           .containsPattern("problem: node 1 .* had its disk confirmed");
     }
   }

@@ -47,10 +47,7 @@ final class DiskDamage {
             : backup);
   }
 
-  /**
-   * Stops the node and changes one byte, or returns false unless its cluster has
-   * formed.
-   */
+  /** Stops the node and changes one byte, or returns false unless its cluster has formed. */
   boolean corruptFile(SimulatedNode node) {
     if (!isInFormedCluster(node)) {
       return false;
