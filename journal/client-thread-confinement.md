@@ -16,5 +16,27 @@ The server keeps inline tasks. Only its log thread uses them, on a shallow platf
 **Cost.** A blocking call wakes the loop again. When the inline path was added, it and a change to the proxy together saved 31 of 345 µs per commit with virtual
 threads (`blocking-sessions.md`).
 
-**Tests.** `ComposedStageTest.sendsNoFrameOnAnotherThread`, `BlockingApiTest.survivesAStackOverflowOfABlockingCaller`,
+**Tests.** `CancellationTest.sendsNoFrameOnAnotherThread`, `BlockingApiTest.survivesAStackOverflowOfABlockingCaller`,
 `FailureIsolationTest.survivesAStackOverflowAtEachDepthOfACall` and `reportsTheIdOfACommitAndSendsNothingMoreAfterAnInternalError`.
+
+## Every call is a task
+
+**Problem.** On the loop, a cached read completed before its call returned. So a loop of `getAsync(key).thenCompose(next)` recursed, and a transaction of 1,000 keys failed with
+`StackOverflowError`. `StackReserve` only made that overflow harmless, for 1.7 µs per call (a figure of the design review).
+
+| Option | Result |
+|---|---|
+| Defer only a result that is complete at once | Ends the recursion. But frames are still encoded on the application's stack, and after an overflow there, the handler that closes the session can overflow too |
+| Run each operation as a task, also on the loop's thread | Chosen. The session's state changes only at the bottom of the loop's own stack, so `StackReserve` is deleted |
+
+Only the submission of a task remains on the caller's stack, and Netty's is not safe there. Without the reserve, `survivesAStackOverflowOfABlockingCaller` hung in 15 of 60 runs.
+Thread dumps showed two causes:
+
+- Netty marks the loop as awake, and overflows before it writes the `eventfd`. No later task wakes the loop. A timer of 1 s in each session of `connect` now ends that wait.
+- `DrainingIoLoop` overflowed before it decremented its count of submissions, and then never terminated. It no longer waits for that count after an overflow.
+
+With both, 50 of 50 runs passed, and one more without the JIT compiler. An overflow between the two stores of Netty's task queue would stall the loop, which then sends nothing. No run showed that.
+
+**Cost.** One task per call on the loop, and one wake-up per second in an idle session. `join` of a cached read on the loop now throws, like that of any other read.
+
+**Test.** `AsynchronousLoopTest`.

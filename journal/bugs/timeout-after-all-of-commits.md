@@ -1,6 +1,6 @@
 # A transaction after `allOf` committed after its stage's timeout
 
-**Found by** an independent tester, on real processes. **Fixed, except for two cases.**
+**Found by** an independent tester, on real processes. The two open cases below were closed by [a narrower contract](../composed-stage-timeouts.md).
 
 **Symptom.** `read.thenCompose(x -> allOf(read1, read2).thenCompose(y -> runTransactionAsync(...))).orTimeout(...)` gave a plain `TimeoutException` while a node was paused. The transaction
 committed afterwards.

@@ -83,14 +83,7 @@ class ArchitectureTest {
       describe(
           "a clock, a thread, a socket, a file or unseeded randomness",
           access ->
-              NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).lookingAt()
-                  && !isForwardedStageCall(access));
-
-  /** Returns whether an override of the client's futures passes on the application's own call. */
-  private static boolean isForwardedStageCall(JavaAccess<?> access) {
-    return access.getOriginOwner().getName().equals("io.intervalkv.client.internal.ScopedFuture")
-        && access.getOrigin().getName().equals(access.getTarget().getName());
-  }
+              NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).lookingAt());
 
   @Test
   void keepsModuleDependenciesInOneDirection() {

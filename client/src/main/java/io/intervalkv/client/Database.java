@@ -22,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  * method that they call throws {@link IllegalStateException}, as do {@code join} and {@code get} of
  * an incomplete future.
  *
- * <p>{@code cancel}, {@code complete} and {@code completeExceptionally} of a transaction's future
- * return true only if the transaction never commits. Once its commit has begun, {@code orTimeout}
- * and {@code completeOnTimeout} fail the future with {@link OutcomeUnknownException}.
+ * <p>{@code cancel}, {@code complete} and {@code completeExceptionally} of the future that a call
+ * returned are true only if its transaction never commits. Once the commit has begun, {@code
+ * orTimeout} and {@code completeOnTimeout} fail the future with {@link OutcomeUnknownException}. A
+ * derived stage rolls nothing back: the first three return false, and both timeouts always give
+ * that exception. A {@link CancellationHandle} rolls back several transactions.
  */
 public interface Database extends AutoCloseable {
   /**

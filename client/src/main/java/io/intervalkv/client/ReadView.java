@@ -1,5 +1,6 @@
 package io.intervalkv.client;
 
+import io.intervalkv.client.internal.ClientFuture;
 import io.intervalkv.protocol.Key;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,7 @@ public interface ReadView {
   }
 
   default CompletableFuture<Optional<byte[]>> getAsync(Key key) {
-    return getAllVersionedAsync(List.of(key)).thenApply(values -> values.get(0).value());
+    return ClientFuture.convertCall(getAllVersionedAsync(List.of(key)), values -> values.get(0).value());
   }
 
   /** Reads {@code keys} in parallel, and returns their values in the same order. */
@@ -26,7 +27,7 @@ public interface ReadView {
   }
 
   default CompletableFuture<List<Optional<byte[]>>> getAllAsync(List<Key> keys) {
-    return getAllVersionedAsync(keys).thenApply(ValueLists::extractBytes);
+    return ClientFuture.convertCall(getAllVersionedAsync(keys), ValueLists::extractBytes);
   }
 
   /** Returns the counter at {@code key}, or an empty optional if the key is absent. */
@@ -35,7 +36,7 @@ public interface ReadView {
   }
 
   default CompletableFuture<OptionalLong> getCounterAsync(Key key) {
-    return getAllVersionedAsync(List.of(key)).thenApply(values -> values.get(0).counter());
+    return ClientFuture.convertCall(getAllVersionedAsync(List.of(key)), values -> values.get(0).counter());
   }
 
   default List<OptionalLong> getAllCounters(List<Key> keys) {
@@ -43,7 +44,7 @@ public interface ReadView {
   }
 
   default CompletableFuture<List<OptionalLong>> getAllCountersAsync(List<Key> keys) {
-    return getAllVersionedAsync(keys).thenApply(ValueLists::extractCounters);
+    return ClientFuture.convertCall(getAllVersionedAsync(keys), ValueLists::extractCounters);
   }
 
   /** Returns the value of either type, with its write version and its validity range. */

@@ -1,5 +1,6 @@
 package io.intervalkv.client;
 
+import io.intervalkv.client.internal.ClientFuture;
 import io.intervalkv.protocol.Key;
 import java.util.List;
 import java.util.Optional;
@@ -28,8 +29,7 @@ public interface Transaction extends ReadView {
   }
 
   default CompletableFuture<Optional<byte[]>> getForUpdateAsync(Key key) {
-    return getAllVersionedForUpdateAsync(List.of(key), List.of())
-        .thenApply(values -> values.get(0).value());
+    return ClientFuture.convertCall(getAllVersionedForUpdateAsync(List.of(key), List.of()), values -> values.get(0).value());
   }
 
   /** Like {@link #getForUpdate} for all {@code keys} in parallel. */
@@ -51,7 +51,7 @@ public interface Transaction extends ReadView {
 
   default CompletableFuture<List<Optional<byte[]>>> getAllForUpdateAsync(
       List<Key> updateKeys, List<Key> plainKeys) {
-    return getAllVersionedForUpdateAsync(updateKeys, plainKeys).thenApply(ValueLists::extractBytes);
+    return ClientFuture.convertCall(getAllVersionedForUpdateAsync(updateKeys, plainKeys), ValueLists::extractBytes);
   }
 
   default VersionedValue getVersionedForUpdate(Key key) {

@@ -10,7 +10,7 @@ public record TransactionId(long clusterId, AttemptId attemptId) {
   /**
    * Returns the id that stands for the attempts of all calls with one idempotency key. Only a
    * repetition of the request can determine their outcome, so {@link Database#getOutcome} fails. It
-   * also stands for the transactions of a dependent stage, if no single one decides its outcome.
+   * also stands for the transactions of a derived stage, which the client does not know.
    */
   public static TransactionId createPlaceholder(long clusterId) {
     return new TransactionId(clusterId, PLACEHOLDER);

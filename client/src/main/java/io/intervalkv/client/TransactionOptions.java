@@ -14,15 +14,17 @@ import org.jspecify.annotations.Nullable;
  *     ResultCodec}
  * @param readSizeListener see {@link #withReadSizeListener}
  * @param tag see {@link #withTag}
+ * @param cancellationHandle see {@link #withCancellationHandle}
  */
 public record TransactionOptions(
     @Nullable Duration timeout,
     @Nullable SessionToken sessionToken,
     @Nullable IdempotencyKey idempotencyKey,
     @Nullable LongConsumer readSizeListener,
-    TransactionTag tag) {
+    TransactionTag tag,
+    @Nullable CancellationHandle cancellationHandle) {
   public static final TransactionOptions DEFAULT =
-      new TransactionOptions(null, null, null, null, TransactionTag.NONE);
+      new TransactionOptions(null, null, null, null, TransactionTag.NONE, null);
 
   public TransactionOptions {
     if (timeout != null) {
@@ -31,11 +33,11 @@ public record TransactionOptions(
   }
 
   public TransactionOptions withTimeout(Duration newTimeout) {
-    return new TransactionOptions(newTimeout, sessionToken, idempotencyKey, readSizeListener, tag);
+    return new TransactionOptions(newTimeout, sessionToken, idempotencyKey, readSizeListener, tag, cancellationHandle);
   }
 
   public TransactionOptions withSessionToken(SessionToken newToken) {
-    return new TransactionOptions(timeout, newToken, idempotencyKey, readSizeListener, tag);
+    return new TransactionOptions(timeout, newToken, idempotencyKey, readSizeListener, tag, cancellationHandle);
   }
 
   /** See {@link IdempotencyKey#IdempotencyKey(String, String, byte[])} for the parameters. */
@@ -44,7 +46,7 @@ public record TransactionOptions(
   }
 
   public TransactionOptions withIdempotencyKey(IdempotencyKey newKey) {
-    return new TransactionOptions(timeout, sessionToken, newKey, readSizeListener, tag);
+    return new TransactionOptions(timeout, sessionToken, newKey, readSizeListener, tag, cancellationHandle);
   }
 
   /**
@@ -52,7 +54,7 @@ public record TransactionOptions(
    * loop. An exception from it fails the read, so it can bound the memory of a large read.
    */
   public TransactionOptions withReadSizeListener(LongConsumer listener) {
-    return new TransactionOptions(timeout, sessionToken, idempotencyKey, listener, tag);
+    return new TransactionOptions(timeout, sessionToken, idempotencyKey, listener, tag, cancellationHandle);
   }
 
   /**
@@ -62,6 +64,15 @@ public record TransactionOptions(
    */
   public TransactionOptions withTag(String text) {
     return new TransactionOptions(
-        timeout, sessionToken, idempotencyKey, readSizeListener, TransactionTag.of(text));
+        timeout, sessionToken, idempotencyKey, readSizeListener, TransactionTag.of(text), cancellationHandle);
+  }
+
+  /**
+   * Lets {@code handle} roll the transaction back. {@code runTransaction} and the reads of a
+   * snapshot then throw {@link java.util.concurrent.CancellationException}. The reads and the commit
+   * of {@link Database#beginTransaction} abort.
+   */
+  public TransactionOptions withCancellationHandle(CancellationHandle handle) {
+    return new TransactionOptions(timeout, sessionToken, idempotencyKey, readSizeListener, tag, handle);
   }
 }

@@ -132,6 +132,7 @@ class AdmissionTest extends ScriptedSessionFixture {
     Transaction transaction = database.beginTransaction();
     transaction.put(KEY_1, VALUE);
     CompletableFuture<CommitResult> commit = transaction.commitAsync();
+    loop.advanceMillis(0);
 
     database.close();
     // The session's own event loop terminates now, and discards its timers.

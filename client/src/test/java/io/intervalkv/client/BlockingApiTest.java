@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.concurrent.CancellationException;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.cluster.ClusterMap;
@@ -56,12 +57,13 @@ class BlockingApiTest {
   private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   private final BlockingQueue<Request> decisions = new LinkedBlockingQueue<>();
   private final BlockingQueue<Request.UpdateIntents> intentUpdates = new LinkedBlockingQueue<>();
-  private final BlockingQueue<Request> ignoredReads = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Request> ignoredRequests = new LinkedBlockingQueue<>();
   private final NettyEventLoop serverLoop = new NettyEventLoop("node", true, fatalErrors::add);
   private NettyServer server;
   private volatile NodeAddress address;
   private volatile boolean isReadReplyInvalid;
   private volatile boolean isReadIgnored;
+  private volatile boolean isPrepareIgnored;
 
   @BeforeEach
   void startNode() throws BindException {
@@ -126,7 +128,7 @@ class BlockingApiTest {
         Transaction transaction = database.beginTransaction();
         CompletableFuture<Thread> thread =
             transaction.getAsync(KEY).handle((value, error) -> Thread.currentThread());
-        ignoredReads.take();
+        ignoredRequests.take();
 
         transaction.commit();
 
@@ -200,7 +202,22 @@ class BlockingApiTest {
   }
 
   @Test
-  void reportsACommitThatTheLoopWaitsForAsUnknown() {
+  @SuppressWarnings("FutureReturnValueIgnored") // The second call only blocks the loop.
+  void reportsACommitThatTheLoopWaitsForAsUnknown() throws InterruptedException {
+    try (Database database = Database.connect(address.toString())) {
+      isPrepareIgnored = true;
+      var commit = database.runTransactionAsync(BlockingApiTest::writeKey);
+      ignoredRequests.take();
+      database.runTransactionAsync(
+          other -> CompletableFuture.completedFuture(CompletableFuture.allOf(commit).join()));
+      assertThatThrownBy(commit::join)
+          .hasCauseInstanceOf(OutcomeUnknownException.class)
+          .hasMessageContaining(BLOCKED_LOOP_TEXT);
+    }
+  }
+
+  @Test
+  void rollsBackATransactionThatTheLoopStartsAndWaitsFor() {
     try (Database database = Database.connect(address.toString())) {
       var result =
           database.runTransactionAsync(
@@ -210,9 +227,11 @@ class BlockingApiTest {
                 return commit;
               });
       assertThatThrownBy(result::join)
-          .hasCauseInstanceOf(OutcomeUnknownException.class)
+          .hasCauseInstanceOf(IllegalStateException.class)
           .hasMessageContaining(BLOCKED_LOOP_TEXT);
+      assertThat(database.beginTransaction().get(KEY)).isEmpty();
     }
+    assertThat(prepareCount).hasValue(0);
   }
 
   @Test
@@ -324,10 +343,27 @@ class BlockingApiTest {
                       .thenRun(readSignal::countDown)
                       .thenCompose(ignored -> new CompletableFuture<String>()));
       readSignal.await();
-      assertThatThrownBy(result.copy().orTimeout(1, TimeUnit.MILLISECONDS)::join)
+      assertThatThrownBy(result.orTimeout(1, TimeUnit.MILLISECONDS)::join)
           .hasCauseInstanceOf(TimeoutException.class);
       assertThat(intentUpdates.take().isRelease()).isTrue();
-      assertThat(result).isCancelled();
+    }
+  }
+
+  @Test
+  void endsTheReadOfABlockingBodyWhenItsHandleIsCancelled() {
+    isReadIgnored = true;
+    try (Database database = Database.connect(address.toString())) {
+      CancellationHandle handle = new CancellationHandle();
+      TransactionOptions options =
+          TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1)).withCancellationHandle(handle);
+      FutureTask<Boolean> cancellation =
+          new FutureTask<>(() -> ignoredRequests.take() != null && handle.cancel());
+      new Thread(cancellation).start();
+
+      assertThatThrownBy(() -> database.runTransaction(options, transaction -> transaction.get(KEY)))
+          .isInstanceOf(CancellationException.class);
+
+      assertThat(cancellation).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(true);
     }
   }
 
@@ -549,8 +585,8 @@ class BlockingApiTest {
           decisions.add(frame.request());
         } else if (frame.request() instanceof Request.UpdateIntents update) {
           intentUpdates.add(update);
-        } else if (isReadIgnored && frame.request() instanceof Request.Read) {
-          ignoredReads.add(frame.request());
+        } else if ((isReadIgnored && frame.request() instanceof Request.Read) || (isPrepareIgnored && frame.request() instanceof Request.Prepare)) {
+          ignoredRequests.add(frame.request());
         } else {
           connection.send(
               new ReplyFrame(

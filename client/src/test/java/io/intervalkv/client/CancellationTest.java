@@ -3,6 +3,7 @@ package io.intervalkv.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.message.ReadResult;
@@ -27,15 +28,13 @@ class CancellationTest extends ScriptedSessionFixture {
   enum Completion {
     CANCEL,
     COMPLETE,
-    COMPLETE_EXCEPTIONALLY,
-    COMPLETE_DEPENDENT_STAGE;
+    COMPLETE_EXCEPTIONALLY;
 
     boolean tryComplete(CompletableFuture<?> future) {
       return switch (this) {
         case CANCEL -> future.cancel(true);
         case COMPLETE -> future.complete(null);
         case COMPLETE_EXCEPTIONALLY -> future.completeExceptionally(new TimeoutException());
-        case COMPLETE_DEPENDENT_STAGE -> future.thenApply(value -> true).copy().complete(false);
       };
     }
   }
@@ -67,6 +66,7 @@ class CancellationTest extends ScriptedSessionFixture {
   @EnumSource
   void isRefusedOnceTheCommitHasBegun(Completion completion) {
     var result = database.runTransactionAsync(this::writeKey);
+    loop.advanceMillis(2);
     assertThat(completion.tryComplete(result)).isFalse();
     answerState(Prepare.class, 1, createVote(5));
     assertThat(getResult(result)).isEqualTo(1);
@@ -74,6 +74,7 @@ class CancellationTest extends ScriptedSessionFixture {
     Transaction transaction = database.beginTransaction();
     transaction.put(KEY_1, VALUE);
     var commit = transaction.commitAsync();
+    loop.advanceMillis(2);
     assertThat(completion.tryComplete(commit)).isFalse();
     answerState(Prepare.class, 1, createVote(6));
     assertThat(getResult(commit)).isEqualTo(new CommitResult.Committed(6));
@@ -99,13 +100,11 @@ class CancellationTest extends ScriptedSessionFixture {
   void abortsACommitThatIsChainedToAnAbandonedRead() {
     Transaction transaction = database.beginTransaction();
     transaction.put(KEY_2, VALUE);
-    var commit =
-        transaction
-            .getAsync(KEY_1)
-            .handle((value, error) -> transaction)
-            .thenCompose(Transaction::commitAsync);
-    assertThat(commit.cancel(true)).isFalse();
-    assertThat(commit.copy().completeExceptionally(new TimeoutException())).isTrue();
+    var read = transaction.getAsync(KEY_1);
+    var commit = read.handle((value, error) -> transaction).thenCompose(Transaction::commitAsync);
+    loop.advanceMillis(2);
+    assertThat(read.cancel(true)).isFalse();
+    assertThat(awaitTimeout(read)).isExactlyInstanceOf(TimeoutException.class);
     answerRead(1, createRead(1, 9));
     assertThat(getResult(commit).getStatus()).isEqualTo(CommitResult.Status.ABORTED);
     assertNoPrepareFollows();
@@ -130,12 +129,13 @@ class CancellationTest extends ScriptedSessionFixture {
 
   @Test
   void reportsATimeoutDuringTheCommitAsAnUnknownOutcome() {
-    var result = database.runTransactionAsync(this::writeKey);
-    AttemptId id = ((Prepare) takeCall(Prepare.class, 1).getRequest()).id();
-    for (var future :
-        List.of(
-            result.copy().completeOnTimeout(0, 1, TimeUnit.MILLISECONDS),
-            result.copy().orTimeout(1, TimeUnit.MILLISECONDS))) {
+    for (boolean hasDefault : List.of(false, true)) {
+      var result = database.runTransactionAsync(this::writeKey);
+      AttemptId id = ((Prepare) takeCall(Prepare.class, 1).getRequest()).id();
+      var future =
+          hasDefault
+              ? result.completeOnTimeout(0, 1, TimeUnit.MILLISECONDS)
+              : result.orTimeout(1, TimeUnit.MILLISECONDS);
       // This thread is the session's loop, so it cannot wait for the future directly.
       assertThatThrownBy(() -> CompletableFuture.allOf(future).get(30, TimeUnit.SECONDS))
           .cause()
@@ -148,9 +148,9 @@ class CancellationTest extends ScriptedSessionFixture {
   /** The caller would take the abort of the exception's id for the outcome of the call. */
   @Test
   void commitsNoLaterAttemptAfterATimeoutDuringTheCommit() {
-    var result = database.runTransactionAsync(this::writeKey).orTimeout(1, TimeUnit.MILLISECONDS);
-    assertThatThrownBy(() -> CompletableFuture.allOf(result).get(30, TimeUnit.SECONDS))
-        .hasCauseInstanceOf(OutcomeUnknownException.class);
+    var result = database.runTransactionAsync(this::writeKey);
+    loop.advanceMillis(2);
+    assertThat(awaitTimeout(result)).isInstanceOf(OutcomeUnknownException.class);
     answerState(Prepare.class, 1, ParticipantState.Aborted.UNSPECIFIED);
     assertNoPrepareFollows();
     assertThat(bodyRunCount).isEqualTo(1);
@@ -197,6 +197,42 @@ class CancellationTest extends ScriptedSessionFixture {
     }
     loop.advanceMillis(2);
     assertThat(((Pin) takeCall(Pin.class, 1).getRequest()).durationMicros()).isZero();
+  }
+
+  @Test
+  void commitsABodyThatContinuesAfterTheTimeoutOfItsRead() {
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    var result =
+        database.runTransactionAsync(
+            transaction -> {
+              reads.add(transaction.getAsync(OTHER_KEY_1));
+              return reads.get(0).handle((value, error) -> transaction).thenCompose(this::writeKey);
+            });
+    loop.advanceMillis(2);
+
+    assertThat(awaitTimeout(reads.get(0))).isExactlyInstanceOf(TimeoutException.class);
+
+    answerRead(1, createRead(1, 9));
+    answerRead(1, createRead(1, 9)); // The probe that reserves the commit.
+    answerState(Prepare.class, 1, createVote(5));
+    assertThat(getResult(result)).isEqualTo(1);
+  }
+
+  /** The cancelling thread would change the frame buffers concurrently with the loop. */
+  @Test
+  void sendsNoFrameOnAnotherThread() {
+    var result =
+        database.runTransactionAsync(
+            transaction ->
+                transaction.getForUpdateAsync(KEY_1).thenCompose(value -> new CompletableFuture<>()));
+    answerRead(1, createRead(1, 9));
+    loop.advanceMillis(2);
+
+    assertThat(CompletableFuture.supplyAsync(() -> result.cancel(true)).join()).isTrue();
+
+    assertThat(((UpdateIntents) takeCall(UpdateIntents.class, 1).getRequest()).isRelease())
+        .isTrue();
+    assertThat(cluster.sendingThreads).containsExactly(Thread.currentThread());
   }
 
   private void assertNoPrepareFollows() {

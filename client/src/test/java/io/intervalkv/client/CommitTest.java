@@ -132,6 +132,7 @@ class CommitTest extends ScriptedSessionFixture {
   @Test
   void reportsUnknownIfTheSessionClosesDuringTheCommit() {
     var result = commitOnBothShards(transaction);
+    loop.advanceMillis(2);
     database.close();
     assertThat(getResult(result).getStatus()).isEqualTo(CommitResult.Status.UNKNOWN);
   }

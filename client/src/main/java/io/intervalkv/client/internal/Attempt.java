@@ -84,10 +84,7 @@ final class Attempt implements Transaction {
             attemptNumber,
             expiryNanos,
             context.getOptions());
-    this.gate =
-        runnerGate != null
-            ? runnerGate
-            : CommitGate.createForOwner(this, Attempt::handleCancellation);
+    this.gate = runnerGate != null ? runnerGate : new CommitGate(this::handleCancellation);
   }
 
   @Override
@@ -116,8 +113,7 @@ final class Attempt implements Transaction {
       List<Key> updateKeys, List<Key> plainKeys) {
     ReadCall call = accesses.addReads(updateKeys, plainKeys);
     long deadlineNanos = context.getDeadlineNanos();
-    submitCall(call, deadlineNanos, () -> reader.startRead(call, deadlineNanos));
-
+    startCall(call, deadlineNanos, () -> reader.startRead(call, deadlineNanos));
     return call.result;
   }
 
@@ -135,19 +131,16 @@ final class Attempt implements Transaction {
   private CompletableFuture<ScanPage> submitScan(ScanQuery query) {
     ScanCall call = accesses.createScan(query);
     if (query.range().isEmpty()) {
-      return wrapRead(CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
+      return wrapRead(session.submitValue(new ScanPage(List.of(), Optional.empty())));
     }
     long deadlineNanos = context.getDeadlineNanos();
-    submitCall(call, deadlineNanos, () -> reader.startScan(call, deadlineNanos));
-
+    startCall(call, deadlineNanos, () -> reader.startScan(call, deadlineNanos));
     return wrapRead(call.result);
   }
 
   /** The body of a runner cannot commit, so it may stop waiting for a read and continue. */
   private <T> CompletableFuture<T> wrapRead(CompletableFuture<T> result) {
-    return context.hasRunner()
-        ? ClientFuture.wrapBodyRead(session, result, gate)
-        : ClientFuture.wrapRead(session, result, gate);
+    return ClientFuture.wrapRead(session, result, context.hasRunner() ? null : gate);
   }
 
   private void handleCancellation() {
@@ -166,17 +159,16 @@ final class Attempt implements Transaction {
       CompletableFuture<?> result,
       Runnable operation,
       Consumer<DatabaseOverloadedException> refusalHandler) {
-    if (attemptStart == null) {
+    if (attemptStart == null
+        || !attemptStart.tryQueueCall(
+            new StartQueue.Call(
+                () -> session.runOperation(result, operation),
+                resultListener == null
+                    ? refusalHandler
+                    : refusal -> refuseOnLoop(result, operation, refusal)),
+            context.getDeadlineNanos())) {
       session.submitOperation(result, operation);
-      return;
     }
-    attemptStart.submitCall(
-        new StartQueue.Call(
-            () -> session.submitOperation(result, operation),
-            resultListener == null
-                ? refusalHandler
-                : refusal -> refuseOnLoop(result, operation, refusal)),
-        context.getDeadlineNanos());
   }
 
   /** The result listener may run on no other thread. */
@@ -188,6 +180,13 @@ final class Attempt implements Transaction {
           reader.failReader(refusal);
           operation.run();
         });
+  }
+
+  private void startCall(PendingCall<?> call, long deadlineNanos, Runnable start) {
+    if (!context.hasRunner()) {
+      CallGroup.addCall(context.getOptions(), call.result, gate);
+    }
+    submitCall(call, deadlineNanos, start);
   }
 
   private void submitCall(PendingCall<?> call, long deadlineNanos, Runnable start) {
@@ -288,12 +287,15 @@ final class Attempt implements Transaction {
     if (knownId != null) {
       return knownId;
     }
+    if (session.isLoopThread()) {
+      session.checkOpen();
+      return getOrCreateId();
+    }
     CompletableFuture<TransactionId> result = new CompletableFuture<>();
-    boolean canWait = !session.isLoopThread();
     session.submitOperation(
         result,
         () -> {
-          if (canWait && !areCallsCancelled) {
+          if (!areCallsCancelled) {
             IdPreparation.prepareId(
                 session,
                 accesses.getFirstKey(),
@@ -348,6 +350,7 @@ final class Attempt implements Transaction {
 
   private CompletableFuture<CommitResult> submitCommit() {
     CompletableFuture<CommitResult> result = gate.createResult();
+    CallGroup.addCall(context.getOptions(), result, gate);
     submitOperation(
         result,
         () ->

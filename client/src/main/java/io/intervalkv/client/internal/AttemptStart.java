@@ -25,11 +25,14 @@ final class AttemptStart {
     this.session = session;
   }
 
-  void submitCall(StartQueue.Call call, long deadlineNanos) {
-    StackReserve.checkReserve();
+  /** Returns false, and runs no handler of {@code call}, if the attempt has started already. */
+  boolean tryQueueCall(StartQueue.Call call, long deadlineNanos) {
     int waitingCount = addWaitingCall(call);
     if (waitingCount == 0) {
-      runHandler(call);
+      if (refusal == null) {
+        return false;
+      }
+      call.refusalHandler().accept(refusal);
     } else if (waitingCount == 1) {
       try {
         session.submitNewCall(
@@ -43,6 +46,7 @@ final class AttemptStart {
         throw error;
       }
     }
+    return true;
   }
 
   /** Returns the number of waiting calls, or 0 if {@code call} need not wait. */

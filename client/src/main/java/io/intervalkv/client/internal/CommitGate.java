@@ -4,9 +4,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.protocol.AbortReason;
-import java.lang.ref.WeakReference;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,26 +16,13 @@ import org.jspecify.annotations.Nullable;
 final class CommitGate {
   static final CommitResult.Aborted CANCELLED =
       new CommitResult.Aborted(
-          AbortReason.UNSPECIFIED, null, "a future of the transaction was cancelled or timed out");
-
-  /** The states that a gate never leaves. */
-  enum FinalState {
-    ENDED_WITH_ID,
-    ENDED_WITHOUT_ID,
-    /** Not ended, but no attempt has committed or can begin to. */
-    DISCARDED
-  }
+          AbortReason.UNSPECIFIED, null, "the transaction was cancelled, or its future timed out");
 
   /** Of an idempotent request, the gate of this call's own attempts. */
   private final @Nullable CommitGate attemptGate;
 
-  /** Of a transaction that the application commits itself, the object that can do so. */
-  private @Nullable WeakReference<?> owner;
-
-  private Runnable cancellationHandler;
-  private volatile EarlyCompletion freeze = EarlyCompletion.NONE;
+  private final Runnable cancellationHandler;
   private boolean isCancelled;
-  private boolean isEnded;
 
   /** The attempt that may commit or has committed, or null. */
   private @Nullable TransactionId committingId;
@@ -61,46 +46,8 @@ final class CommitGate {
     this.committingId = TransactionId.createPlaceholder(clusterId);
   }
 
-  /** The gate does not retain {@code owner}, which the application may drop without a rollback. */
-  static <T> CommitGate createForOwner(T owner, Consumer<T> cancellationHandler) {
-    WeakReference<T> reference = new WeakReference<>(owner);
-    CommitGate gate =
-        new CommitGate(
-            () -> {
-              T liveOwner = reference.get();
-              if (liveOwner != null) {
-                cancellationHandler.accept(liveOwner);
-              }
-            });
-    gate.owner = reference;
-    return gate;
-  }
-
-  /** Returns the gate of the unknown transactions that a future outside the client may commit. */
-  static CommitGate createForForeignFuture(long clusterId) {
-    CommitGate gate = new CommitGate(() -> {});
-    gate.tryBeginCommit(TransactionId.createPlaceholder(clusterId));
-    gate.recordEnd();
-    return gate;
-  }
-
-  /** Like {@link #runCall}, for a call that has ended when it returns. */
-  <T extends @Nullable Object> T runBlockingCall(Supplier<T> call) {
-    try {
-      T result = runCall(call);
-      recordEnd();
-      return result;
-    } finally {
-      // A definite failure stays cancellable, so that its stage can report a rollback.
-      if (getCommittingId() != null) {
-        recordEnd();
-      }
-    }
-  }
-
   /** Runs the caller's part of a call, whose exceptions pass {@link #abandonCall}. */
   <T extends @Nullable Object> T runCall(Supplier<T> call) {
-    StageFunction.registerGate(this);
     try {
       return call.get();
     } catch (Throwable error) {
@@ -119,82 +66,39 @@ final class CommitGate {
   }
 
   /** Returns whether the attempt may send its prepare requests. */
-  boolean tryBeginCommit(TransactionId id) {
-    while (true) {
-      freeze.awaitEnd();
-      synchronized (this) {
-        if (!freeze.isRunning()) {
-          if (!isCancelled) {
-            committingId = id;
-          }
-          return !isCancelled;
-        }
-      }
+  synchronized boolean tryBeginCommit(TransactionId id) {
+    if (!isCancelled) {
+      committingId = id;
     }
+    return !isCancelled;
   }
 
-  /** Until the end of {@code section}, the call neither begins a commit nor sees a refusal. */
-  synchronized void freezeCall(EarlyCompletion section) {
-    freeze = section;
-    if (attemptGate != null) {
-      attemptGate.freezeCall(section);
-    }
-  }
-
-  /** Records that the last attempt will never commit. An ended call keeps its unknown outcome. */
+  /** Records that the last attempt will never commit. */
   synchronized void recordAbort() {
-    if (!isEnded) {
-      committingId = null;
-    }
-  }
-
-  /** Returns null while the call may still begin a commit, or learn of an abort. */
-  synchronized @Nullable FinalState findFinalState() {
-    if (isEnded) {
-      return committingId == null ? FinalState.ENDED_WITHOUT_ID : FinalState.ENDED_WITH_ID;
-    }
-    boolean isDiscarded = isCancelled || (owner != null && owner.get() == null);
-    return isDiscarded && committingId == null ? FinalState.DISCARDED : null;
+    committingId = null;
   }
 
   synchronized @Nullable TransactionId getCommittingId() {
     return committingId;
   }
 
-  boolean isCancelled() {
-    boolean wasCancelled;
-    synchronized (this) {
-      wasCancelled = isCancelled;
-    }
-    freeze.awaitEnd();
-    return wasCancelled;
+  synchronized boolean isCancelled() {
+    return isCancelled;
   }
 
-  /** Refuses later cancellations: a dependent stage may then have begun another transaction. */
-  synchronized void recordEnd() {
-    isEnded = true;
-    cancellationHandler = () -> {}; // A dependent stage must not retain the transaction's values.
-  }
-
-  synchronized boolean isEnded() {
-    return isEnded;
-  }
-
-  synchronized boolean isCancellable() {
-    return committingId == null && !isEnded;
+  /** Returns true if no attempt has committed, and none ever will. Otherwise it has no effect. */
+  synchronized boolean tryCancel() {
+    return committingId == null && refuseAttempts() == null;
   }
 
   /** Has no effect unless the call is cancelled or abandoned, and none of its attempts commits. */
   void runCancellationHandler() {
-    Runnable handler;
     synchronized (this) {
       if (!isCancelled || (committingId != null && attemptGate == null)) {
         return;
       }
-      handler = cancellationHandler;
     }
-    freeze.awaitEnd();
-    handler.run();
+    cancellationHandler.run();
   }
 
   /** Refuses all later attempts, and returns the one that may commit, or null. */

@@ -6,7 +6,6 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
  * One thread's wait for a future. The waits of a future itself are unsafe: in a {@code
@@ -18,7 +17,7 @@ final class CompletionWait implements ForkJoinPool.ManagedBlocker {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final CountDownLatch signal = new CountDownLatch(1);
-  private final Consumer<RejectedExecutionException> stallHandler;
+  private final Runnable stallHandler;
   private long remainingNanos;
 
   /**
@@ -26,7 +25,7 @@ final class CompletionWait implements ForkJoinPool.ManagedBlocker {
    *     queued tasks, which {@code future} may depend on
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The caller gets the result from future.
-  CompletionWait(CompletableFuture<?> future, Consumer<RejectedExecutionException> stallHandler) {
+  CompletionWait(CompletableFuture<?> future, Runnable stallHandler) {
     this.stallHandler = stallHandler;
     CountDownLatch latch = signal;
     future.whenComplete((value, error) -> latch.countDown());
@@ -54,19 +53,19 @@ final class CompletionWait implements ForkJoinPool.ManagedBlocker {
       try {
         ForkJoinPool.managedBlock(this);
       } catch (RejectedExecutionException rejection) {
-        awaitInFullPool(rejection);
+        awaitInFullPool();
       }
     }
   }
 
-  private void awaitInFullPool(RejectedExecutionException rejection) throws InterruptedException {
+  private void awaitInFullPool() throws InterruptedException {
     ForkJoinPool pool = ForkJoinTask.getPool();
     long stealCount = pool.getStealCount();
     awaitSignal(STALL_NANOS);
     if (!isReleasable()
         && pool.getStealCount() == stealCount
         && (pool.hasQueuedSubmissions() || pool.getQueuedTaskCount() > 0)) {
-      stallHandler.accept(rejection);
+      stallHandler.run();
     }
   }
 

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Creates sessions. Only this class and {@link LoopWatchdog} know about threads and sockets. */
 public final class DatabaseFactory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseFactory.class);
+  private static final long WAKEUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private DatabaseFactory() {}
 
@@ -33,7 +34,7 @@ public final class DatabaseFactory {
     NettyEventLoop loop =
         new NettyEventLoop(
             "intervalkv-client", true, tls, error -> handleFatalError(database, error));
-
+    loop.execute(() -> scheduleWakeup(loop));
     loop.execute(() -> loop.setAdministrative(options.isAdministrative()));
     loop.execute(
         () ->
@@ -51,6 +52,14 @@ public final class DatabaseFactory {
       loop.close();
       throw exception;
     }
+  }
+
+  /**
+   * A caller whose stack overflows inside {@link EventLoop#execute} can mark the loop as awake
+   * without waking it. No later task would wake an idle loop then, but this timer does.
+   */
+  private static void scheduleWakeup(EventLoop loop) {
+    loop.schedule(WAKEUP_INTERVAL_NANOS, () -> scheduleWakeup(loop));
   }
 
   /** Must be called on {@code loop}. */

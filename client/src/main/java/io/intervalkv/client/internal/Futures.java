@@ -29,7 +29,7 @@ final class Futures {
   /** Ignores interrupts, and leaves the interrupt status set. */
   static void awaitCompletion(CompletableFuture<?> future) {
     if (!future.isDone()) {
-      new CompletionWait(future, stall -> {}).awaitUninterruptibly();
+      new CompletionWait(future, () -> {}).awaitUninterruptibly();
     }
   }
 

@@ -82,7 +82,7 @@ final class IdempotentCall<T extends @Nullable Object> {
 
   TransactionResult<T> runBlocking(Function<Transaction, T> body) {
     CompletableFuture<TransactionResult<ResultBuilder<T>>> result =
-        gate.runBlockingCall(
+        gate.runCall(
             () -> {
               var settledResult =
                   runner
@@ -209,7 +209,7 @@ final class IdempotentCall<T extends @Nullable Object> {
   private CompletableFuture<TransactionResult<ResultBuilder<T>>> commitFence(
       Throwable failure, long remainingNanos) {
     TransactionOptions fenceOptions =
-        new TransactionOptions(Duration.ofNanos(remainingNanos), null, null, null, options.tag());
+        new TransactionOptions(Duration.ofNanos(remainingNanos), null, null, null, options.tag(), null);
     TransactionRunner<ResultBuilder<T>> fenceRunner =
         new TransactionRunner<>(session, fenceOptions);
     CompletableFuture<TransactionResult<ResultBuilder<T>>> fence =

@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.intervalkv.client.ClusterMismatchException;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
@@ -44,7 +45,7 @@ final class Session {
   private final HotKeys hotKeys = new HotKeys();
   private final WritePredictor writePredictor = new WritePredictor();
   private final OpenCalls openCalls = new OpenCalls();
-  private final PollingLock closeLock = new PollingLock();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
 
   // Separate, so that the retries for an unavailable shard cannot starve those on healthy shards.
   private final RetryBudget conflictBudget;
@@ -54,7 +55,6 @@ final class Session {
   private volatile long version;
 
   private volatile ClusterMap publishedMap;
-  private volatile boolean isClosed;
   private volatile @Nullable String mismatchMessage;
 
   /** Not null after an error has left the state of the session in doubt. Confined to the loop. */
@@ -230,7 +230,7 @@ final class Session {
     schedule(
         delayNanos,
         () -> {
-          if (isClosed) {
+          if (isClosed()) {
             errorHandler.accept(createClosedException());
           } else {
             acknowledgement.run();
@@ -296,7 +296,7 @@ final class Session {
   }
 
   boolean isClosed() {
-    return isClosed;
+    return isClosed.get();
   }
 
   boolean isLoopThread() {
@@ -305,7 +305,7 @@ final class Session {
 
   /** Throws {@link #createClosedException} if the session is closed. */
   void checkOpen() {
-    if (isClosed) {
+    if (isClosed()) {
       throw createClosedException();
     }
   }
@@ -319,36 +319,37 @@ final class Session {
   }
 
   /**
-   * Runs {@code operation} on the loop; at once if this is the loop's thread. Fails {@code result}
-   * if the session closes before it is complete. An exception of the operation closes the session.
+   * Runs {@code operation} in a task of the loop, also if this is the loop's thread. So a loop of
+   * asynchronous calls does not recurse, and the session's state never changes on the application's
+   * stack, which may be about to overflow. See {@link #runOperation} for failures.
    */
   void submitOperation(CompletableFuture<?> result, Runnable operation) {
-    StackReserve.checkReserve();
-    if (isLoopThread()) {
-      runOperation(result, operation);
-      return;
+    if (!isClosed()) {
+      loop.execute(() -> runOperation(result, operation));
     }
-    if (!closeLock.callLocked(() -> tryExecuteTask(() -> runOperation(result, operation)))) {
+    // After a concurrent close, the loop may have discarded the task.
+    if (isClosed()) {
       result.completeExceptionally(createClosedException());
     }
   }
 
-  /** Under {@link #closeLock}, the task precedes the one that stops the loop. */
-  private boolean tryExecuteTask(Runnable task) {
-    if (!isClosed) {
-      loop.execute(task);
-    }
-    return !isClosed;
+  /** Returns the result of a call that needs no request, which must not complete at once either. */
+  <T> CompletableFuture<T> submitValue(T value) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    submitOperation(result, () -> result.complete(value));
+    return result;
   }
 
   /**
-   * Starts a transaction or a snapshot read: at once on the loop's thread, and otherwise through
-   * the {@link StartQueue}. Its start handler must call {@link #submitOperation}. Both handlers may
-   * run on the calling thread, which must have passed {@link StackReserve#checkReserve}.
+   * Starts a transaction or a snapshot read: in a task if this is the loop's thread, and otherwise
+   * through the {@link StartQueue}. Its start handler must call {@link #runOperation}. It runs on
+   * the calling thread only if the session is closed, but the refusal handler may always do so.
    */
   void submitNewCall(StartQueue.Call call, int sizeBytes, long deadlineNanos) {
-    if (isLoopThread() || isClosed) {
+    if (isClosed()) {
       call.startHandler().run();
+    } else if (isLoopThread()) {
+      loop.execute(call.startHandler());
     } else {
       startQueue.addCall(call, sizeBytes, deadlineNanos);
     }
@@ -357,12 +358,8 @@ final class Session {
   /** Like {@link #submitOperation}, but an overloaded session fails {@code result} instead. */
   void submitRefusableOperation(
       CompletableFuture<?> result, int sizeBytes, long deadlineNanos, Runnable operation) {
-    if (!isLoopThread()) {
-      StackReserve.checkReserve();
-    }
     submitNewCall(
-        new StartQueue.Call(
-            () -> submitOperation(result, operation), result::completeExceptionally),
+        new StartQueue.Call(() -> runOperation(result, operation), result::completeExceptionally),
         sizeBytes,
         deadlineNanos);
   }
@@ -371,13 +368,13 @@ final class Session {
   EventLoop.Timer schedule(long delayNanos, Runnable task) {
     Delay delay = new Delay(task);
     delays.add(delay);
-    delay.timer = loop.schedule(isClosed ? 0 : delayNanos, delay::runTask);
+    delay.timer = loop.schedule(isClosed() ? 0 : delayNanos, delay::runTask);
     return delay;
   }
 
   /** Returns the exception for a request that got no reply. */
   RuntimeException createTimeoutException(String action, int shardId, String lastError) {
-    return isClosed
+    return isClosed()
         ? createClosedException()
         : new DatabaseUnavailableException(
             action + " timed out on shard " + shardId + ": " + lastError);
@@ -406,14 +403,7 @@ final class Session {
   }
 
   void close() {
-    boolean wasClosed =
-        closeLock.callLocked(
-            () -> {
-              boolean oldValue = isClosed;
-              isClosed = true;
-              return oldValue;
-            });
-    if (wasClosed) {
+    if (isClosed.getAndSet(true)) {
       return;
     }
     // Always a task: the caller may be a callback in the middle of the router's work.
@@ -434,8 +424,13 @@ final class Session {
     }
   }
 
-  private void runOperation(CompletableFuture<?> result, Runnable operation) {
-    if (isClosed) {
+  /**
+   * Fails {@code result} if the session closes before it is complete. An exception of {@code
+   * operation} closes the session. While the session is open, this must be called on the loop, and
+   * not by the application's code.
+   */
+  void runOperation(CompletableFuture<?> result, Runnable operation) {
+    if (isClosed()) {
       result.completeExceptionally(createClosedException());
       return;
     }
@@ -445,7 +440,7 @@ final class Session {
     } catch (Throwable error) {
       closeAfterError(error);
       result.completeExceptionally(Objects.requireNonNullElse(internalError, error));
-      // A task, because the caller may be a callback, whose future would swallow the error.
+      // A task, because the caller may have further calls to end.
       loop.execute(
           () -> {
             throw Futures.throwUnchanged(error);

@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal;
 
+import java.util.concurrent.CancellationException;
 import io.intervalkv.client.Administration;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
@@ -36,9 +37,7 @@ final class SessionDatabase implements Database {
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
     checkCanBegin(options);
-    Attempt attempt = new Attempt(session, new AttemptContext(session, options, false), 1, null);
-    StageFunction.registerGate(attempt.gate);
-    return attempt;
+    return new Attempt(session, new AttemptContext(session, options, false), 1, null);
   }
 
   @Override
@@ -59,7 +58,7 @@ final class SessionDatabase implements Database {
     TransactionRunner<T> runner = new TransactionRunner<>(session, options);
     return runner
         .getCommitGate()
-        .runBlockingCall(() -> Futures.awaitResult(runner.runBlocking(body)));
+        .runCall(() -> Futures.awaitResult(runner.runBlocking(body)));
   }
 
   @Override
@@ -144,6 +143,9 @@ final class SessionDatabase implements Database {
     session.checkOpen();
     if (options.idempotencyKey() != null) {
       throw createMissingCodecException();
+    }
+    if (options.cancellationHandle() != null && options.cancellationHandle().isCancelled()) {
+      throw new CancellationException("options.cancellationHandle is cancelled");
     }
   }
 

@@ -96,7 +96,7 @@ final class SnapshotReader implements SnapshotTransaction {
 
   private CompletableFuture<List<VersionedValue>> submitRead(List<Key> keys) {
     if (keys.isEmpty()) {
-      return ClientFuture.wrapCall(session, CompletableFuture.completedFuture(List.of()));
+      return ClientFuture.wrapCall(session, session.submitValue(List.of()));
     }
     List<Key> copiedKeys = List.copyOf(keys);
     return submitCall(
@@ -122,7 +122,7 @@ final class SnapshotReader implements SnapshotTransaction {
   private CompletableFuture<ScanPage> submitScan(ScanQuery query) {
     if (query.range().isEmpty()) {
       return ClientFuture.wrapCall(
-          session, CompletableFuture.completedFuture(new ScanPage(List.of(), Optional.empty())));
+          session, session.submitValue(new ScanPage(List.of(), Optional.empty())));
     }
     return submitCall(
         List.of(query.range().partition()),
@@ -221,6 +221,9 @@ final class SnapshotReader implements SnapshotTransaction {
                       failCall(result, error);
                     })
                 .startCall(firstKeys);
+    if (options.cancellationHandle() != null) {
+      CallGroup.addCall(options, result, new CommitGate(() -> result.cancel(false)));
+    }
     session.submitRefusableOperation(
         result,
         StartQueue.CALL_BYTES,

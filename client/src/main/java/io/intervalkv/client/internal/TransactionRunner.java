@@ -46,8 +46,8 @@ final class TransactionRunner<T extends @Nullable Object> {
   /** The budget that paid for the present attempt; null for the first attempt. */
   private @Nullable RetryBudget chargedBudget;
 
-  /** The present attempt of an asynchronous body. Confined to the event loop. */
-  private @Nullable Attempt asyncAttempt;
+  /** The present attempt, which a cancellation ends. */
+  private volatile @Nullable Attempt currentAttempt;
 
   TransactionRunner(Session session, TransactionOptions options) {
     this.session = session;
@@ -80,8 +80,9 @@ final class TransactionRunner<T extends @Nullable Object> {
       result.completeExceptionally(session.createClosedException());
     }
     session.watchCall(result, gate);
-    while (!result.isDone()) {
-      Attempt attempt = new Attempt(session, context, ++attemptCount, gate);
+    CallGroup.addCall(context.getOptions(), result, gate);
+    while (checkRunning()) {
+      Attempt attempt = createAttempt();
       CompletableFuture<Boolean> attemptEnd = result.handle((value, error) -> true);
       Runnable retry = () -> attemptEnd.complete(true);
       Runnable completionTask;
@@ -89,7 +90,6 @@ final class TransactionRunner<T extends @Nullable Object> {
       try {
         T value = body.apply(attempt);
         completionTask = () -> commitAttempt(attempt, value, retry);
-
       } catch (Throwable error) {
         completionTask = () -> handleBodyError(attempt, error, retry);
         refusalHandler = refusal -> result.completeExceptionally(Futures.unwrapError(error));
@@ -104,17 +104,31 @@ final class TransactionRunner<T extends @Nullable Object> {
       Function<? super Attempt, CompletionStage<T>> body) {
     context.setBodyClass(body.getClass());
     int sizeBytes = StartQueue.CALL_BYTES * (context.getOptions().idempotencyKey() == null ? 1 : 2);
+    CallGroup.addCall(context.getOptions(), result, gate);
     session.submitRefusableOperation(
         result, sizeBytes, context.getDeadlineNanos(), () -> startAttempt(body));
     return result;
   }
 
-  private void startAttempt(Function<? super Attempt, CompletionStage<T>> body) {
-    if (result.isDone()) {
-      return; // Cancelled during the backoff.
+  /** Returns false if the call has ended. It ends a cancelled one, so that no body runs for it. */
+  private boolean checkRunning() {
+    if (gate.isCancelled()) {
+      result.completeExceptionally(new CancellationException("the transaction was cancelled"));
     }
+    return !result.isDone();
+  }
+
+  private Attempt createAttempt() {
     Attempt attempt = new Attempt(session, context, ++attemptCount, gate);
-    asyncAttempt = attempt;
+    currentAttempt = attempt;
+    return attempt;
+  }
+
+  private void startAttempt(Function<? super Attempt, CompletionStage<T>> body) {
+    if (!checkRunning()) {
+      return;
+    }
+    Attempt attempt = createAttempt();
     Runnable retry = () -> startAttempt(body);
     CompletionStage<T> stage;
     try {
@@ -134,8 +148,6 @@ final class TransactionRunner<T extends @Nullable Object> {
                   bodyTimer.cancel();
                   if (error != null) {
                     handleBodyError(attempt, error, retry);
-                  } else if (result.isDone()) {
-                    attempt.endAttempt();
                   } else {
                     commitAttempt(attempt, value, retry);
                   }
@@ -146,8 +158,9 @@ final class TransactionRunner<T extends @Nullable Object> {
     session.submitOperation(
         result,
         () -> {
-          if (result.completeExceptionally(new CancellationException()) && asyncAttempt != null) {
-            asyncAttempt.endAttempt();
+          Attempt attempt = currentAttempt;
+          if (!checkRunning() && attempt != null) {
+            attempt.endAttempt();
           }
         });
   }
@@ -180,6 +193,10 @@ final class TransactionRunner<T extends @Nullable Object> {
   }
 
   private void commitAttempt(Attempt attempt, T value, Runnable retry) {
+    if (!checkRunning()) {
+      attempt.endAttempt();
+      return;
+    }
     attempt.startCommit(
         commitResult -> handleResult(attempt, attempt.reportResult(commitResult), value, retry));
   }
@@ -215,7 +232,6 @@ final class TransactionRunner<T extends @Nullable Object> {
   }
 
   private void failWithUnknownOutcome(TransactionId id, String detail) {
-
     result.completeExceptionally(new OutcomeUnknownException(id, detail));
   }
 
@@ -267,7 +283,7 @@ final class TransactionRunner<T extends @Nullable Object> {
     chargedBudget = budget;
     long delayNanos = session.getLoop().getRandom().nextLong(backoffNanos);
     backoffNanos = Math.min(backoffNanos * 2, MAX_BACKOFF_NANOS);
-    if (delayNanos >= getRemainingNanos() || result.isDone() || gate.isCancelled()) {
+    if (!checkRunning() || delayNanos >= getRemainingNanos()) {
       failWithAbort(aborted);
       return;
     }

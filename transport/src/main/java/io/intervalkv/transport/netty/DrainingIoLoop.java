@@ -18,6 +18,9 @@ class DrainingIoLoop extends SingleThreadIoEventLoop {
   /** The calls of {@link #execute} on other threads that may still enqueue a task. */
   private final AtomicInteger submissionCount = new AtomicInteger();
 
+  /** Whether a caller's stack overflow may have left {@link #submissionCount} too high. */
+  private volatile boolean hasOverflowedCaller;
+
   DrainingIoLoop(String threadName, boolean isDaemon, IoHandlerFactory ioHandlerFactory) {
     super(null, new DefaultThreadFactory(threadName, isDaemon), ioHandlerFactory);
   }
@@ -31,16 +34,21 @@ class DrainingIoLoop extends SingleThreadIoEventLoop {
     }
     submissionCount.incrementAndGet();
     try {
-      super.execute(task);
-    } finally {
-      submissionCount.decrementAndGet();
+      try {
+        super.execute(task);
+      } finally {
+        submissionCount.decrementAndGet();
+      }
+    } catch (StackOverflowError error) {
+      hasOverflowedCaller = true;
+      throw error;
     }
   }
 
   /** Netty calls this once after {@link #isShutdown} has become true, to run the last tasks. */
   @Override
   protected boolean confirmShutdown() {
-    while (isShutdown() && submissionCount.get() > 0) {
+    while (isShutdown() && submissionCount.get() > 0 && !hasOverflowedCaller) {
       LockSupport.parkNanos(POLL_INTERVAL_NANOS);
     }
     return super.confirmShutdown();
