@@ -212,8 +212,9 @@ class CancellationTest extends ScriptedSessionFixture {
 
     assertThat(awaitTimeout(reads.get(0))).isExactlyInstanceOf(TimeoutException.class);
 
-    answerRead(1, createRead(1, 9));
-    answerRead(1, createRead(1, 9)); // The probe that reserves the commit.
+    loop.advanceMillis(2);
+    // The commit first probes the shard for admission.
+    cluster.getCalls(Request.Read.class).forEach(call -> call.sendReply(new Reply.ReadReply(List.of(createRead(1, 9)))));
     answerState(Prepare.class, 1, createVote(5));
     assertThat(getResult(result)).isEqualTo(1);
   }

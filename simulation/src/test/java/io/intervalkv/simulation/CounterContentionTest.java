@@ -60,7 +60,7 @@ class CounterContentionTest {
                   .getCounterAsync(COUNTERS.get(random.nextInt(COUNTERS.size())))
                   .thenRun(() -> transaction.put(shipment, new byte[1])));
     }
-    for (int index = 0; index < 8; index++) {
+    for (int index = 0; index < 200; index++) {
       cluster.getScheduler().advanceTime(Duration.ofMillis(200));
       AtomicInteger attemptCount = new AtomicInteger();
       var result =
