@@ -82,8 +82,7 @@ class ArchitectureTest {
   private static final DescribedPredicate<JavaAccess<?>> NONDETERMINISTIC_ACCESS =
       describe(
           "a clock, a thread, a socket, a file or unseeded randomness",
-          access ->
-              NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).lookingAt());
+          access -> NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).lookingAt());
 
   @Test
   void keepsModuleDependenciesInOneDirection() {

@@ -18,7 +18,8 @@ public interface ReadView {
   }
 
   default CompletableFuture<Optional<byte[]>> getAsync(Key key) {
-    return ClientFuture.convertCall(getAllVersionedAsync(List.of(key)), values -> values.get(0).value());
+    return ClientFuture.convertCall(
+        getAllVersionedAsync(List.of(key)), values -> values.get(0).value());
   }
 
   /** Reads {@code keys} in parallel, and returns their values in the same order. */
@@ -36,7 +37,8 @@ public interface ReadView {
   }
 
   default CompletableFuture<OptionalLong> getCounterAsync(Key key) {
-    return ClientFuture.convertCall(getAllVersionedAsync(List.of(key)), values -> values.get(0).counter());
+    return ClientFuture.convertCall(
+        getAllVersionedAsync(List.of(key)), values -> values.get(0).counter());
   }
 
   default List<OptionalLong> getAllCounters(List<Key> keys) {

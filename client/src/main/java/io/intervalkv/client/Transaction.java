@@ -29,7 +29,8 @@ public interface Transaction extends ReadView {
   }
 
   default CompletableFuture<Optional<byte[]>> getForUpdateAsync(Key key) {
-    return ClientFuture.convertCall(getAllVersionedForUpdateAsync(List.of(key), List.of()), values -> values.get(0).value());
+    return ClientFuture.convertCall(
+        getAllVersionedForUpdateAsync(List.of(key), List.of()), values -> values.get(0).value());
   }
 
   /** Like {@link #getForUpdate} for all {@code keys} in parallel. */
@@ -51,7 +52,8 @@ public interface Transaction extends ReadView {
 
   default CompletableFuture<List<Optional<byte[]>>> getAllForUpdateAsync(
       List<Key> updateKeys, List<Key> plainKeys) {
-    return ClientFuture.convertCall(getAllVersionedForUpdateAsync(updateKeys, plainKeys), ValueLists::extractBytes);
+    return ClientFuture.convertCall(
+        getAllVersionedForUpdateAsync(updateKeys, plainKeys), ValueLists::extractBytes);
   }
 
   default VersionedValue getVersionedForUpdate(Key key) {

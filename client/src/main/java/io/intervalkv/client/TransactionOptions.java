@@ -33,11 +33,13 @@ public record TransactionOptions(
   }
 
   public TransactionOptions withTimeout(Duration newTimeout) {
-    return new TransactionOptions(newTimeout, sessionToken, idempotencyKey, readSizeListener, tag, cancellationHandle);
+    return new TransactionOptions(
+        newTimeout, sessionToken, idempotencyKey, readSizeListener, tag, cancellationHandle);
   }
 
   public TransactionOptions withSessionToken(SessionToken newToken) {
-    return new TransactionOptions(timeout, newToken, idempotencyKey, readSizeListener, tag, cancellationHandle);
+    return new TransactionOptions(
+        timeout, newToken, idempotencyKey, readSizeListener, tag, cancellationHandle);
   }
 
   /** See {@link IdempotencyKey#IdempotencyKey(String, String, byte[])} for the parameters. */
@@ -46,7 +48,8 @@ public record TransactionOptions(
   }
 
   public TransactionOptions withIdempotencyKey(IdempotencyKey newKey) {
-    return new TransactionOptions(timeout, sessionToken, newKey, readSizeListener, tag, cancellationHandle);
+    return new TransactionOptions(
+        timeout, sessionToken, newKey, readSizeListener, tag, cancellationHandle);
   }
 
   /**
@@ -54,7 +57,8 @@ public record TransactionOptions(
    * loop. An exception from it fails the read, so it can bound the memory of a large read.
    */
   public TransactionOptions withReadSizeListener(LongConsumer listener) {
-    return new TransactionOptions(timeout, sessionToken, idempotencyKey, listener, tag, cancellationHandle);
+    return new TransactionOptions(
+        timeout, sessionToken, idempotencyKey, listener, tag, cancellationHandle);
   }
 
   /**
@@ -64,15 +68,21 @@ public record TransactionOptions(
    */
   public TransactionOptions withTag(String text) {
     return new TransactionOptions(
-        timeout, sessionToken, idempotencyKey, readSizeListener, TransactionTag.of(text), cancellationHandle);
+        timeout,
+        sessionToken,
+        idempotencyKey,
+        readSizeListener,
+        TransactionTag.of(text),
+        cancellationHandle);
   }
 
   /**
    * Lets {@code handle} roll the transaction back. {@code runTransaction} and the reads of a
-   * snapshot then throw {@link java.util.concurrent.CancellationException}. The reads and the commit
-   * of {@link Database#beginTransaction} abort.
+   * snapshot then throw {@link java.util.concurrent.CancellationException}. The reads and the
+   * commit of {@link Database#beginTransaction} abort.
    */
   public TransactionOptions withCancellationHandle(CancellationHandle handle) {
-    return new TransactionOptions(timeout, sessionToken, idempotencyKey, readSizeListener, tag, handle);
+    return new TransactionOptions(
+        timeout, sessionToken, idempotencyKey, readSizeListener, tag, handle);
   }
 }

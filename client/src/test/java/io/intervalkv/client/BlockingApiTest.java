@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.concurrent.CancellationException;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.cluster.ClusterMap;
@@ -31,6 +30,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -355,12 +355,15 @@ class BlockingApiTest {
     try (Database database = Database.connect(address.toString())) {
       CancellationHandle handle = new CancellationHandle();
       TransactionOptions options =
-          TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1)).withCancellationHandle(handle);
+          TransactionOptions.DEFAULT
+              .withTimeout(Duration.ofMinutes(1))
+              .withCancellationHandle(handle);
       FutureTask<Boolean> cancellation =
           new FutureTask<>(() -> ignoredRequests.take() != null && handle.cancel());
       new Thread(cancellation).start();
 
-      assertThatThrownBy(() -> database.runTransaction(options, transaction -> transaction.get(KEY)))
+      assertThatThrownBy(
+              () -> database.runTransaction(options, transaction -> transaction.get(KEY)))
           .isInstanceOf(CancellationException.class);
 
       assertThat(cancellation).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(true);
@@ -585,7 +588,8 @@ class BlockingApiTest {
           decisions.add(frame.request());
         } else if (frame.request() instanceof Request.UpdateIntents update) {
           intentUpdates.add(update);
-        } else if ((isReadIgnored && frame.request() instanceof Request.Read) || (isPrepareIgnored && frame.request() instanceof Request.Prepare)) {
+        } else if ((isReadIgnored && frame.request() instanceof Request.Read)
+            || (isPrepareIgnored && frame.request() instanceof Request.Prepare)) {
           ignoredRequests.add(frame.request());
         } else {
           connection.send(

@@ -30,7 +30,8 @@ class CancellationHandleTest extends ScriptedSessionFixture {
             options,
             transaction -> transaction.getForUpdateAsync(KEY_1).thenCompose(value -> serviceReply));
     var booking = startBooking(options);
-    var laterBooking = CompletableFuture.allOf(serviceReply).thenCompose(reply -> startBooking(options));
+    var laterBooking =
+        CompletableFuture.allOf(serviceReply).thenCompose(reply -> startBooking(options));
     answerRead(1, createRead(1, 9));
     loop.advanceMillis(2);
 
@@ -98,7 +99,8 @@ class CancellationHandleTest extends ScriptedSessionFixture {
     assertThat(handle.cancel()).isTrue();
 
     assertThatThrownBy(() -> getResult(read)).hasCauseInstanceOf(TransactionAbortedException.class);
-    assertThat(getResult(readingTransaction.commitAsync())).isInstanceOf(CommitResult.Aborted.class);
+    assertThat(getResult(readingTransaction.commitAsync()))
+        .isInstanceOf(CommitResult.Aborted.class);
     assertThat(getResult(idleTransaction.commitAsync())).isInstanceOf(CommitResult.Aborted.class);
     assertThatThrownBy(() -> database.beginTransaction(options))
         .isInstanceOf(CancellationException.class);

@@ -3,7 +3,6 @@ package io.intervalkv.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.message.ReadResult;
@@ -14,6 +13,7 @@ import io.intervalkv.protocol.message.Request.Prepare;
 import io.intervalkv.protocol.message.Request.UpdateIntents;
 import io.intervalkv.transport.testing.ScriptedCluster.Call;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -214,7 +214,9 @@ class CancellationTest extends ScriptedSessionFixture {
 
     loop.advanceMillis(2);
     // The commit first probes the shard for admission.
-    cluster.getCalls(Request.Read.class).forEach(call -> call.sendReply(new Reply.ReadReply(List.of(createRead(1, 9)))));
+    cluster
+        .getCalls(Request.Read.class)
+        .forEach(call -> call.sendReply(new Reply.ReadReply(List.of(createRead(1, 9)))));
     answerState(Prepare.class, 1, createVote(5));
     assertThat(getResult(result)).isEqualTo(1);
   }
@@ -225,7 +227,9 @@ class CancellationTest extends ScriptedSessionFixture {
     var result =
         database.runTransactionAsync(
             transaction ->
-                transaction.getForUpdateAsync(KEY_1).thenCompose(value -> new CompletableFuture<>()));
+                transaction
+                    .getForUpdateAsync(KEY_1)
+                    .thenCompose(value -> new CompletableFuture<>()));
     answerRead(1, createRead(1, 9));
     loop.advanceMillis(2);
 

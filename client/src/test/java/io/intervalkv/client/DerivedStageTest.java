@@ -32,7 +32,8 @@ class DerivedStageTest extends ScriptedSessionFixture {
     COMPOSE((lookup, booking) -> lookup.thenCompose(value -> booking.get())),
     COMBINE((lookup, booking) -> lookup.thenCombine(booking.get(), (first, second) -> second)),
     COPY((lookup, booking) -> booking.get().copy()),
-    MINIMAL_STAGE((lookup, booking) -> booking.get().minimalCompletionStage().toCompletableFuture()),
+    MINIMAL_STAGE(
+        (lookup, booking) -> booking.get().minimalCompletionStage().toCompletableFuture()),
     AFTER_ALL_OF(
         (lookup, booking) ->
             lookup
@@ -49,7 +50,8 @@ class DerivedStageTest extends ScriptedSessionFixture {
             lookup.handle((value, error) -> booking.get()).thenCompose(call -> call));
 
     @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
-    final BiFunction<CompletableFuture<?>, Supplier<CompletableFuture<Boolean>>, CompletableFuture<?>>
+    final BiFunction<
+            CompletableFuture<?>, Supplier<CompletableFuture<Boolean>>, CompletableFuture<?>>
         operator;
 
     Composition(
@@ -137,7 +139,9 @@ class DerivedStageTest extends ScriptedSessionFixture {
 
     serviceReply.complete(true);
     loop.advanceMillis(100);
-    assertThat(bookings).singleElement().satisfies(call -> assertThat(call).isCompletedWithValue(true));
+    assertThat(bookings)
+        .singleElement()
+        .satisfies(call -> assertThat(call).isCompletedWithValue(true));
   }
 
   private CompletableFuture<?> startLookup(Lookup lookup) {

@@ -115,7 +115,9 @@ public final class ClientFuture<T extends @Nullable Object> extends GuardedFutur
     source.handle(
         (value, error) -> {
           try {
-            return error == null ? publishResult(converter.apply(value), null) : publishError(error);
+            return error == null
+                ? publishResult(converter.apply(value), null)
+                : publishError(error);
           } catch (Throwable conversionError) {
             return publishError(conversionError);
           }

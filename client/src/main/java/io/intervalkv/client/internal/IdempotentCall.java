@@ -209,7 +209,8 @@ final class IdempotentCall<T extends @Nullable Object> {
   private CompletableFuture<TransactionResult<ResultBuilder<T>>> commitFence(
       Throwable failure, long remainingNanos) {
     TransactionOptions fenceOptions =
-        new TransactionOptions(Duration.ofNanos(remainingNanos), null, null, null, options.tag(), null);
+        new TransactionOptions(
+            Duration.ofNanos(remainingNanos), null, null, null, options.tag(), null);
     TransactionRunner<ResultBuilder<T>> fenceRunner =
         new TransactionRunner<>(session, fenceOptions);
     CompletableFuture<TransactionResult<ResultBuilder<T>>> fence =

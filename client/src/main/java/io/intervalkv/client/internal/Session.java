@@ -1,6 +1,5 @@
 package io.intervalkv.client.internal;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.intervalkv.client.ClusterMismatchException;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
@@ -21,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.intervalkv.client.internal;
 
-import java.util.concurrent.CancellationException;
 import io.intervalkv.client.Administration;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
@@ -18,6 +17,7 @@ import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -56,9 +56,7 @@ final class SessionDatabase implements Database {
     }
     session.checkBlockingAllowed();
     TransactionRunner<T> runner = new TransactionRunner<>(session, options);
-    return runner
-        .getCommitGate()
-        .runCall(() -> Futures.awaitResult(runner.runBlocking(body)));
+    return runner.getCommitGate().runCall(() -> Futures.awaitResult(runner.runBlocking(body)));
   }
 
   @Override
