@@ -9,6 +9,7 @@ import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,7 +41,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   private final MapHandler handler;
   private final List<RequestChannel> channels = new ArrayList<>();
   private final Map<NodeAddress, String> failuresByAddress = new HashMap<>();
-  private final Set<RequestChannel> repliedChannels = new HashSet<>();
+  private final Set<RequestChannel> repliedChannels = new LinkedHashSet<>();
   private final ClusterSelector selector;
   private final long expectedClusterId;
   private final long startNanos;
