@@ -7,7 +7,7 @@ import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -48,7 +48,7 @@ public final class LeakChecker {
 
   /** Returns a description of the references to each closed scope that a process can reach. */
   private static Map<ScopedEventLoop, String> findEndedOwners(SimulatedCluster cluster) {
-    Map<ScopedEventLoop, String> descriptions = new IdentityHashMap<>();
+    Map<ScopedEventLoop, String> descriptions = new HashMap<>();
     for (SimulatedProcess process : listProcesses(cluster)) {
       List<Object> roots = new ArrayList<>(process.listRoots());
       roots.addAll(cluster.getNetwork().listConnectionListeners(process));
