@@ -31,6 +31,7 @@ final class FaultInjector {
   private static final Duration MAX_EXTENSION = Duration.ofMinutes(1);
   private static final Duration SLOW_SYNC_DELAY = Duration.ofMillis(300);
   private static final Duration ASYMMETRIC_DELAY = Duration.ofMillis(8);
+  private static final Duration MAX_PAUSE_WITHOUT_RESTART = Duration.ofSeconds(5);
 
   private enum FaultKind {
     KILL,
@@ -40,6 +41,7 @@ final class FaultInjector {
     KILL_ALL_WITH_LOST_MACHINE,
     KILL_MAJORITY,
     PAUSE_MAJORITY,
+    LONG_PAUSE,
     ISOLATE_FROM_PEERS,
     ISOLATE_MAJORITY,
     BLOCK_INBOUND,
@@ -151,6 +153,15 @@ final class FaultInjector {
       case KILL_ALL_WITH_LOST_MACHINE -> diskFaults.restartAllExcept(replacer.listMembers(), node);
       case KILL_MAJORITY -> interruptNodes(map, majority, NodeProcess::kill, NodeProcess::start);
       case PAUSE_MAJORITY -> interruptNodes(map, majority, NodeProcess::pause, NodeProcess::resume);
+      case LONG_PAUSE ->
+          interruptNodes(
+              map,
+              random.nextBoolean() ? majority : List.of(node),
+              each -> {
+                each.pause();
+                Threads.sleep(MAX_PAUSE_WITHOUT_RESTART);
+              },
+              NodeProcess::resume);
       case ISOLATE_FROM_PEERS ->
           blockLinks(map, List.of(node), cluster.getNetwork()::isolateFromPeers);
       case ISOLATE_MAJORITY -> blockLinks(map, majority, cluster.getNetwork()::isolateFromPeers);
