@@ -51,8 +51,21 @@ Let node 3 hear nothing from the undone process, and let no clock show the resto
 restored, and node 3 either has no earlier clock sample with that process, or was itself paused and so still has the connection. Nodes 1 and 3 then have the memory, files and messages of a run in which node 2 died without that commit. In that
 run they must elect a leader, or no failover would be possible. Only the hypervisor can tell the runs apart.
 
+## Results
+
+Three real nodes ran under `verify --connect`, which passed, on a saturated 32-core machine. Each row is one run of the fault.
+
+| Fault | Restarts |
+|---|---|
+| SIGSTOP of one node for 2 s; for 4.5 s | None |
+| SIGSTOP of one node for 5.2 s; for 8 s | One each. Its first replicas voted again 1.2 s after the detection |
+| SIGSTOP of two nodes for 6 s; of all for 8 s | One per paused node; healthy again within 4 s, without a confirmation |
+| One node shares one core with 40 busy processes for 20 s | None |
+
+2,000 simulator seeds passed, of which 221 restarted a node after a pause. A seed fails if a node restarts without a long pause.
+
 ## Cost
 
 - After a pause of over 5 s beside a dead member, the shard waits for that member or for `node confirm-disk`.
 - If two clocks drift apart by 5 s during one disconnection, the slower node restarts once. At 100 ppm that takes 14 hours.
-- 24 bytes per ping, and one read of the monotonic clock per frame and task.
+- 24 bytes per ping, and one read of the monotonic clock per frame and task. The check took 34 ns in a loop on a busy 32-core machine; its effect on throughput was not measured.

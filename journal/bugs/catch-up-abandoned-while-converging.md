@@ -7,3 +7,6 @@
 **Fix.** The deadline is extended as long as the lag has decreased since the previous one. A receiver that cannot keep up still releases the log.
 
 **Test.** `SnapshotProgressTest.needsOneSnapshotAlthoughCatchUpTakesLongerThanIt`.
+
+**Later.** An unrelated change of the simulated timing made that test fail. The lag had fallen to about 230 entries, but rose during one extension of 2 s, and the second
+snapshot took over a minute. Each extension now lasts as long as the first deadline, which includes the duration of the snapshot.

@@ -24,8 +24,17 @@ final class SnapshotSender {
   private final Map<Integer, CatchUp> catchUpsByMemberId = new TreeMap<>();
   private long lastTransferId;
 
-  /** A follower has installed a snapshot, and receives the entries after {@code index}. */
-  private record CatchUp(long index, long lagEntryCount, long deadlineNanos) {}
+  /**
+   * A follower has installed a snapshot, and receives the entries after {@code index}.
+   *
+   * @param periodNanos the time in which the lag must decrease. It includes the duration of the
+   *     snapshot, which is the cost of giving up, so a short delay starts no second one.
+   */
+  private record CatchUp(long index, long lagEntryCount, long startNanos, long periodNanos) {
+    boolean isPeriodOver(long nowNanos) {
+      return nowNanos - startNanos >= periodNanos;
+    }
+  }
 
   SnapshotSender(
       ReplicaEnvironment environment,
@@ -58,14 +67,14 @@ final class SnapshotSender {
         new OutgoingSnapshot.Listener() {
           @Override
           public void handleCompletion(LogPosition position, long durationNanos) {
-            // The deadline bounds the log for a follower that is too slow to ever catch up.
-            long deadlineNanos =
-                environment.getEventLoop().getMonotonicNanos()
-                    + durationNanos
-                    + settings.progressTimeout().toNanos();
-            long lagEntryCount = raft.getCommitIndex() - position.index();
+            // The period bounds the log for a follower that is too slow to ever catch up.
             catchUpsByMemberId.put(
-                memberId, new CatchUp(position.index(), lagEntryCount, deadlineNanos));
+                memberId,
+                new CatchUp(
+                    position.index(),
+                    raft.getCommitIndex() - position.index(),
+                    environment.getEventLoop().getMonotonicNanos(),
+                    durationNanos + settings.progressTimeout().toNanos()));
             environment.countEvent("snapshots_sent");
             raft.finishSnapshotTransfer(memberId, position);
           }
@@ -137,14 +146,14 @@ final class SnapshotSender {
       if (lagEntryCount <= 0) {
         catchUpsByMemberId.remove(follower.memberId());
       } else if (catchUp != null
-          && nowNanos >= catchUp.deadlineNanos
+          && catchUp.isPeriodOver(nowNanos)
           && lagEntryCount < catchUp.lagEntryCount) {
-        long deadlineNanos = nowNanos + settings.progressTimeout().toNanos();
         catchUpsByMemberId.put(
-            follower.memberId(), new CatchUp(follower.matchIndex(), lagEntryCount, deadlineNanos));
+            follower.memberId(),
+            new CatchUp(follower.matchIndex(), lagEntryCount, nowNanos, catchUp.periodNanos));
       }
     }
-    catchUpsByMemberId.values().removeIf(catchUp -> nowNanos >= catchUp.deadlineNanos);
+    catchUpsByMemberId.values().removeIf(catchUp -> catchUp.isPeriodOver(nowNanos));
   }
 
   /** A snapshot holds only committed entries, so an accepted one outlasts its sender's term. */
