@@ -26,6 +26,20 @@ class CallRetentionTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void releasesTheResultOfAFinishedCallWhoseHandleIsStillInUse() {
+    CancellationHandle handle = new CancellationHandle();
+    WeakReference<Object> result =
+        new WeakReference<>(
+            getResult(
+                database.runTransactionAsync(
+                    TransactionOptions.DEFAULT.withCancellationHandle(handle),
+                    transaction -> CompletableFuture.completedFuture(new Object()))));
+
+    assertCollected(result);
+    assertThat(handle.cancel()).isTrue();
+  }
+
+  @Test
   void releasesTheWritesOfACancelledCallWhoseReadHasNoReply() {
     WeakReference<Key> writtenKey = cancelCallDuringRead(Key.of("written"));
 

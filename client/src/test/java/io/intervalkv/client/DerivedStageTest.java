@@ -28,6 +28,7 @@ class DerivedStageTest extends ScriptedSessionFixture {
   }
 
   /** How the stage comes to wait for a booking. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The next stage waits for the nested future.
   enum Composition {
     COMPOSE((lookup, booking) -> lookup.thenCompose(value -> booking.get())),
     COMBINE((lookup, booking) -> lookup.thenCombine(booking.get(), (first, second) -> second)),
