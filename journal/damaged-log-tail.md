@@ -67,3 +67,6 @@ A rollback by only the last batch can go unreported, because a peer stores a pos
 
 **Tests.** `LogTailTest`; the tests of confirmations in `DiskFaultTest` and `DiskFaultProcessTest`; the simulator's fault `ERASED_LOG_TAIL`, whose operator confirms a
 corrupt disk in good faith.
+
+With the suspicion disabled, 17 of the scripted cases fail, but only 1 of 1,000 random seeds, and 3 report a false confirmation. A first version of the fault,
+which erased one write and left `end` to chance, failed none of 600.

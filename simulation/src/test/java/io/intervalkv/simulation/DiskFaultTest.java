@@ -160,7 +160,7 @@ class DiskFaultTest {
     commitNextValue();
     holder.cutPower();
     faultyNode.replaceDisk(faultyNode.getDisk());
-    faultyNode.getDisk().logDirectories().getFirst().eraseLastWrite();
+    faultyNode.getDisk().logDirectories().getFirst().eraseLastWrite(/* precedingBytes= */ 0);
     List<SimulatedNode> survivors = List.of(faultyNode, outsider);
     survivors.forEach(SimulatedNode::start);
     advanceTime(OBSERVATION_PERIOD);
@@ -573,7 +573,7 @@ class DiskFaultTest {
     holder.cutPower();
     faultyNode.cutPower();
     InMemoryDirectory log = faultyNode.getDisk().logDirectories().getFirst();
-    log.eraseLastWrite();
+    log.eraseLastWrite(/* precedingBytes= */ 0);
     // A power loss can take the end record, which is not synced.
     log.deleteFile("end");
     List.of(faultyNode, outsider).forEach(SimulatedNode::start);

@@ -108,10 +108,10 @@ public final class InMemoryDirectory implements StorageDirectory {
     }
   }
 
-  /** Is like {@link #corruptLastWrite}, but zeroes the file from the start of that write. */
-  public void eraseLastWrite() {
+  /** Zeroes the file of the latest synced write, from {@code precedingBytes} before that write. */
+  public void eraseLastWrite(int precedingBytes) {
     if (lastWrittenInode != null) {
-      lastWrittenInode.eraseFrom(lastWriteOffset);
+      lastWrittenInode.eraseFrom(Math.max(0, lastWriteOffset - precedingBytes));
     }
   }
 

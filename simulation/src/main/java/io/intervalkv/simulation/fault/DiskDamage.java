@@ -72,7 +72,7 @@ final class DiskDamage {
   }
 
   /**
-   * Cuts the power and erases the last synced write of each log, or returns false unless the node
+   * Cuts the power and erases the last synced writes of each log, or returns false unless the node
    * runs in a cluster that has formed.
    */
   boolean eraseLogTails(SimulatedNode node) {
@@ -82,7 +82,13 @@ final class DiskDamage {
     trace.recordEvent("node.erased_log_tails", node.getMachine());
     node.cutPower();
     node.stopForCorruption();
-    node.getDisk().logDirectories().forEach(InMemoryDirectory::eraseLastWrite);
+    for (InMemoryDirectory log : node.getDisk().logDirectories()) {
+      log.eraseLastWrite((int) Draws.drawLogUniform(random, 64, 4096));
+      // A power loss can take the end record, which is not synced.
+      if (log.listFiles().contains("end")) {
+        log.deleteFile("end");
+      }
+    }
     return true;
   }
 
