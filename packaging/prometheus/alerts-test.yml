@@ -131,7 +131,19 @@ tests:
         exp_alerts:
           - exp_labels: {job: intervalkv, severity: warning}
             exp_annotations:
-              summary: "The node's clock differs from the cluster time by over 1 s."
+              summary: "The node's clock differs from that of the cluster by over 1 s."
+  - interval: 1m
+    input_series:
+      - {series: 'intervalkv_time_uncertainty_seconds{job="intervalkv", loop="0"}', values: 0x9}
+      - {series: 'intervalkv_time_uncertainty_seconds{job="intervalkv-ok"}', values: 0.001x9}
+    alert_rule_test:
+      - {alertname: IntervalKvTimeUnsynchronized, eval_time: 0m}
+      - alertname: IntervalKvTimeUnsynchronized
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, severity: warning}
+            exp_annotations:
+              summary: "The node is not synchronized with the cluster time. Real-time order is in doubt."
   - interval: 1m
     input_series:
       - {series: 'intervalkv_certificate_expiry_timestamp_seconds{job="intervalkv"}', values: 2592090x5}

@@ -109,7 +109,13 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The node's clock differs from the cluster time by over 1 s."
+          summary: "The node's clock differs from that of the cluster by over 1 s."
+      - alert: IntervalKvTimeUnsynchronized
+        expr: min without (loop) (intervalkv_time_uncertainty_seconds) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The node is not synchronized with the cluster time. Real-time order is in doubt."
       - alert: IntervalKvCertificateExpiring
         expr: intervalkv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -14,10 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Each call that reports a version, against the time in the reply and the nodes' skew bound. */
+/** Each call that reports a version, against the time in the reply. */
 class AcknowledgementDelayTest extends ScriptedSessionFixture {
   private static final long HOUR_MICROS = 3_600_000_000L;
-  private static final long MAX_LEAD_MILLIS = Limits.MAX_VERSION_LEAD_MICROS / 1000;
+  private static final long MAX_LEAD_MILLIS =
+      (Limits.MAX_TIME_UNCERTAINTY_MICROS + Limits.MAX_VERSION_LEAD_MICROS) / 1000;
 
   enum CallKind {
     COMMIT,
@@ -36,16 +37,14 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
   @ParameterizedTest
   @EnumSource
   void doesNotWaitForVersionInThePast(CallKind kind) {
-    cluster.maxClockSkewMicros = 50_000;
-    assertThat(answerCall(kind, -50_001)).isCompleted();
+    assertThat(answerCall(kind, -1)).isCompleted();
   }
 
   @ParameterizedTest
   @EnumSource
-  void waitsForSkewBoundAndLeadWhateverTheClientClockShows(CallKind kind) {
-    cluster.maxClockSkewMicros = 50_000;
+  void waitsForTheVersionWhateverTheClientClockShows(CallKind kind) {
     cluster.clockOffsetMicrosByNodeId.put(1, -HOUR_MICROS);
-    CompletableFuture<?> result = answerCall(kind, 10_000);
+    CompletableFuture<?> result = answerCall(kind, 60_000);
     // The monotonic clock of the client may run 1/7 faster than the cluster time.
     loop.advanceMillis(68);
     assertThat(result).isNotDone();
@@ -66,8 +65,7 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
   @ParameterizedTest
   @EnumSource
   void acknowledgesNothingIfTheSessionClosesDuringTheDelay(CallKind kind) {
-    cluster.maxClockSkewMicros = 50_000;
-    CompletableFuture<?> result = answerCall(kind, 0);
+    CompletableFuture<?> result = answerCall(kind, 50_000);
     database.close();
     loop.advanceMillis(1);
     if (kind == CallKind.COMMIT) {

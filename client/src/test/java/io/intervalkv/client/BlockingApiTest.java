@@ -599,7 +599,6 @@ class BlockingApiTest {
                   0,
                   0,
                   0,
-                  0,
                   false,
                   createReply(frame.request())));
         }

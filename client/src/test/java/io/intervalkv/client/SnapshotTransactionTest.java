@@ -38,17 +38,34 @@ class SnapshotTransactionTest extends ScriptedSessionFixture {
   }
 
   @Test
-  void startsFirstSnapshotOfSessionAtHighestVersionOfAllShards() {
-    var first = database.beginSnapshotTransaction().getAsync(KEY_1);
+  void asksAllShardsOnlyIfTheVersionOfItsFirstReadIsInDoubt() {
+    SnapshotTransaction snapshot = database.beginSnapshotTransaction();
+    var first = snapshot.getAsync(KEY_1);
+    answerReadInDoubt(1, 20);
     answerVersionQuery(1, 20);
     answerVersionQuery(2, 90);
-    assertThat(answerRead(1, createRead(10, 90)).sessionVersion()).isEqualTo(90);
+    assertThat(answerReadInDoubt(1, 90).sessionVersion()).isEqualTo(90);
     getResult(first);
+    assertThat(snapshot.getVersion()).hasValue(90);
 
     var second = database.beginSnapshotTransaction().getAsync(KEY_1);
     answerRead(1, createRead(10, 95));
     assertThat(getResult(second)).isPresent();
     assertThat(cluster.calls).isEmpty();
+  }
+
+  @Test
+  void asksAllShardsIfTheVersionOfItsFirstScanIsInDoubt() {
+    SnapshotTransaction snapshot = database.beginSnapshotTransaction();
+    var page = snapshot.scanAsync(ScanQuery.of(KEY_1));
+    takeCall(Request.Scan.class, 1).sendReply(new Reply.ScanReply(List.of(), null, 1, 20, true));
+    answerVersionQuery(1, 20);
+    answerVersionQuery(2, 90);
+    Call repetition = takeCall(Request.Scan.class, 1);
+    assertThat(((Request.Scan) repetition.getRequest()).sessionVersion()).isEqualTo(90);
+    repetition.sendReply(new Reply.ScanReply(List.of(), null, 1, 90, true));
+    getResult(page);
+    assertThat(snapshot.getVersion()).hasValue(90);
   }
 
   @Test
@@ -114,6 +131,7 @@ class SnapshotTransactionTest extends ScriptedSessionFixture {
         database.beginSnapshotTransaction(
             TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(20)));
     var first = snapshot.getAsync(KEY_1);
+    answerReadInDoubt(1, 20);
     answerVersionQuery(1, 20);
     loop.advanceMillis(8);
     answerRead(1, createRead(10, 30));
@@ -129,6 +147,12 @@ class SnapshotTransactionTest extends ScriptedSessionFixture {
     assertThatThrownBy(() -> getResult(changed))
         .hasCauseInstanceOf(DatabaseUnavailableException.class)
         .hasMessageContaining("not all shards answered");
+  }
+
+  private Request.Read answerReadInDoubt(int shardId, long version) {
+    Call call = takeCall(Request.Read.class, shardId);
+    call.sendReply(new Reply.ReadReply(List.of(createRead(10, version)), true));
+    return (Request.Read) call.getRequest();
   }
 
   private SnapshotTransaction beginFreshSnapshot() {

@@ -243,7 +243,7 @@ final class TransactionStream implements GatewayCall {
               options,
               callerToken == null
                   ? SnapshotFreshness.SNAPSHOT_START
-                  : SnapshotFreshness.FIRST_READ);
+                  : SnapshotFreshness.SESSION_START);
       startTimer(timeout, "before the snapshot was closed");
       state = State.IDLE;
       return;

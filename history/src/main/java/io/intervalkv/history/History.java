@@ -6,8 +6,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The input of {@link HistoryChecker}: everything that clients observed, added in any order. It
@@ -24,7 +25,11 @@ public final class History {
 
   final List<Acknowledgement> acknowledgements = new ArrayList<>();
   final Map<Long, Long> freshTimesBySnapshot = new HashMap<>();
-  OptionalLong minRealTimeGap = OptionalLong.empty();
+  boolean isRealTimeOrderRequired;
+
+  /** The end of each period in which real-time order is in doubt, by its start. */
+  final NavigableMap<Long, Long> doubtPeriods = new TreeMap<>();
+
   final List<Pin> pins = new ArrayList<>();
   final Set<Long> snapshotTransactionIds = new HashSet<>();
   final Map<Long, Long> pinnedVersionsByTransaction = new HashMap<>();
@@ -79,12 +84,17 @@ public final class History {
     acknowledgements.add(new Acknowledgement(transactionId, time, commitVersion));
   }
 
+  /** Requires each transaction to follow all that were acknowledged before it started. */
+  public void requireRealTimeOrder() {
+    isRealTimeOrderRequired = true;
+  }
+
   /**
-   * Requires each transaction to follow all that were acknowledged over {@code minGap} before it
-   * started.
+   * Exempts from real-time order the transactions that overlap this period. Their versions still
+   * bind later transactions, and their reads must be fresh. Periods must be added in order.
    */
-  public void requireRealTimeOrder(long minGap) {
-    minRealTimeGap = OptionalLong.of(minGap);
+  public void addDoubtPeriod(long startTime, long endTime) {
+    doubtPeriods.put(startTime, endTime);
   }
 
   /** Adds a pinned snapshot that a session began to create after {@code startTime}. */

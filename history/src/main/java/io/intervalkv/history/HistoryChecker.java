@@ -111,7 +111,7 @@ public final class HistoryChecker {
       if (!isSnapshot) {
         return;
       }
-      checkRealTimeOrder(transaction, transaction.startTime, pinnedVersion);
+      checkRealTimeOrder(transaction, realTimeOrder.getBound(transaction), pinnedVersion);
     }
     boolean isFresh = !isSnapshot || history.freshTimesBySnapshot.containsKey(transaction.id);
     long freshVersion = options.hasGlobalClock && isFresh ? checkFreshness(transaction, reads) : 0;
@@ -124,7 +124,8 @@ public final class HistoryChecker {
     boolean isCommitted = transaction.outcome == Outcome.COMMITTED;
     if (isCommitted) {
       checkCommittedTransaction(transaction, reads, bound);
-      checkRealTimeOrder(transaction, transaction.startTime, transaction.commitVersion - 1);
+      checkRealTimeOrder(
+          transaction, realTimeOrder.getBound(transaction), transaction.commitVersion - 1);
     }
     if (isCommitted && transaction.acknowledgementTime != TransactionRecord.NEVER) {
       Bound commitBound = new Bound(transaction.commitVersion, transaction.id);
@@ -189,7 +190,8 @@ public final class HistoryChecker {
           0, transaction.acknowledgementTime, new Bound(transaction.commitVersion, transaction.id));
     }
     for (History.Pin pin : history.pins) {
-      checkRealTimeOrder(pin, pin.startTime(), pin.version());
+      checkRealTimeOrder(
+          pin, realTimeOrder.getBound(pin.startTime(), pin.startTime()), pin.version());
       Bound sessionBound = sessionOrder.getBound(pin.sessionId(), pin.startTime());
       Bound globalBound = globalOrder.getBound(0, pin.startTime() - options.maxClockSkew);
       if (pin.version() < sessionBound.version()) {
@@ -298,7 +300,7 @@ public final class HistoryChecker {
     if (version != Long.MAX_VALUE) {
       sessionOrder.addBound(
           transaction.sessionId, transaction.endTime, new Bound(version, transaction.id));
-      Bound realTimeBound = realTimeOrder.getBound(transaction.startTime);
+      Bound realTimeBound = realTimeOrder.getBound(transaction);
       long orderedVersion = findCommonVersion(reads, Math.max(version, realTimeBound.version()));
       if (orderedVersion == Long.MAX_VALUE) {
         reportRealTimeViolation(transaction, realTimeBound);
@@ -321,8 +323,7 @@ public final class HistoryChecker {
   }
 
   /** {@code subject} follows exactly the commits up to {@code visibleVersion}. */
-  private void checkRealTimeOrder(Object subject, long startTime, long visibleVersion) {
-    Bound bound = realTimeOrder.getBound(startTime);
+  private void checkRealTimeOrder(Object subject, Bound bound, long visibleVersion) {
     if (visibleVersion < bound.version()) {
       reportRealTimeViolation(subject, bound);
     }

@@ -216,15 +216,17 @@ class HistoryCheckerTest {
     addTransaction(2, 1, 2, 20, new Write(X, 2));
     addTransaction(3, 12, 13, 0, new Read(Y, 0, ABSENT));
     assertViolations();
-    history.requireRealTimeOrder(10);
-    assertViolations();
-    history.requireRealTimeOrder(9);
+    history.requireRealTimeOrder();
+    history.addDoubtPeriod(3, 11);
+    history.addDoubtPeriod(31, 40);
     assertViolations(Kind.REAL_TIME_ORDER);
+    history.addDoubtPeriod(11, 12);
+    assertViolations();
   }
 
   @Test
   void ordersCommitAfterAcknowledgedRead() {
-    history.requireRealTimeOrder(0);
+    history.requireRealTimeOrder();
     addConcurrent(20, new Write(X, 1));
     addTransaction(1, 5, 6, 20, new Write(Y, 2));
     assertViolations();
@@ -234,7 +236,7 @@ class HistoryCheckerTest {
 
   @Test
   void ordersCommitAfterAnsweredOutcomeQuery() {
-    history.requireRealTimeOrder(0);
+    history.requireRealTimeOrder();
     history.addAcknowledgement(addConcurrent(20, new Write(X, 1)), 4, 20);
     addTransaction(1, 5, 6, 10, new Write(Y, 2));
     assertViolations(Kind.REAL_TIME_ORDER);

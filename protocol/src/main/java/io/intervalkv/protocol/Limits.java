@@ -17,9 +17,12 @@ public final class Limits {
 
   public static final long MAX_TRANSACTION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A node whose bounds of the cluster time are further apart is not synchronized. */
+  public static final long MAX_TIME_UNCERTAINTY_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
+
   /**
-   * How far a version can be ahead of the fastest cluster time, unless a clock has stepped back.
-   * Clients rely on it to bound the wait before an acknowledgement.
+   * How far a version can be ahead of the highest upper bound of the cluster time. Clients rely on
+   * it to limit the wait before an acknowledgement.
    */
   public static final long MAX_VERSION_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(20);
 

@@ -54,7 +54,7 @@ class ClockErrorTest extends ScriptedClusterFixture {
   }
 
   @Test
-  void commitsInOrderUntilTheClocksHaveMadeUpAJumpOfMostOfThem() {
+  void commitsInOrderAfterABriefJumpOfMostClocks() {
     List<Machine> machines =
         cluster.getNodes().stream().skip(1).map(SimulatedNode::getMachine).toList();
     machines.forEach(machine -> machine.setClockOffsetMicros(45_000_000));
@@ -83,7 +83,7 @@ class ClockErrorTest extends ScriptedClusterFixture {
     cluster.getScheduler().advanceTime(Duration.ofMillis(4000 + delayMillis));
     for (int step = 0; step < 300; step++) {
       cluster.getScheduler().advanceTime(Duration.ofMillis(12));
-      machine.advanceClocks(1000);
+      machine.slewClocks(1000);
     }
 
     keys.forEach(this::assertCurrentCommitVersion);

@@ -33,6 +33,7 @@ import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -720,12 +721,16 @@ class MembershipTest {
     assertThat(cluster.findLeader(ClusterMap.METADATA_SHARD_ID)).contains(leader);
     InMemoryDirectory oldRecord = leader.getDisk().nodeDirectory().copyBlocks();
     FrameRule maps = holdMapsTo(reporters);
-    long oldCommitIndex =
-        leader.getReplicas().stream()
-            .filter(replica -> replica.shardId() == ClusterMap.METADATA_SHARD_ID)
-            .findFirst()
-            .orElseThrow()
-            .commitIndex();
+    LongSupplier commitIndex =
+        () ->
+            leader.getReplicas().stream()
+                .filter(replica -> replica.shardId() == ClusterMap.METADATA_SHARD_ID)
+                .findFirst()
+                .orElseThrow()
+                .commitIndex();
+    // After a lease of the cluster time, the next entry is the map.
+    long oldCommitIndex = commitIndex.getAsLong() + 1;
+    cluster.waitUntil("the next lease", () -> commitIndex.getAsLong() == oldCommitIndex);
     // The reporters store the next map in their logs, but never apply it.
     FrameRule metadataCommits =
         cluster

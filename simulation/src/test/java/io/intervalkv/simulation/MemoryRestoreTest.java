@@ -151,6 +151,8 @@ class MemoryRestoreTest {
       SimulatedNode replacement =
           cluster.startDuplicate(
               original, isClone ? original.getDisk().copyBlocks() : original.createEmptyDisk());
+      // A connection to the paused process would delay the admission beyond the end of the pause.
+      cluster.getNetwork().withdrawAddress(original.getMachine());
       cluster.waitUntil("the admission", replacement::isRecovered);
       cluster.waitUntil("the first process to stop", original::isReplaced);
       cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);

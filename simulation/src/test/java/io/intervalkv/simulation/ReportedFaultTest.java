@@ -329,7 +329,7 @@ class ReportedFaultTest extends ScriptedClusterFixture {
   }
 
   @Test
-  void acceptsOnOtherShardsTheVersionsOfBriefClockError() {
+  void keepsVersionsCurrentAfterBriefClockError() {
     cluster.getScheduler().advanceTime(Duration.ofMillis(300));
     long firstVersion = commitWrite(database);
     cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(3_600_000_000L));
@@ -339,7 +339,7 @@ class ReportedFaultTest extends ScriptedClusterFixture {
     cluster.getScheduler().advanceTime(Duration.ofSeconds(6));
     Database session = connectNewSession();
     readKey(session.beginTransaction(), key);
-    assertThat(commitWrite(session)).isGreaterThan(firstVersion + 3_000_000_000L);
+    assertThat(commitWrite(session)).isBetween(firstVersion + 6_000_000, firstVersion + 7_000_000);
     assertThat(readKey(session.beginTransaction(), keys.getLast()).value()).isEmpty();
   }
 

@@ -43,17 +43,14 @@ final class VerifyCommand implements Callable<Integer> {
       description = "With --connect: also check backups and exports, which copy all rows.")
   boolean hasBackups;
 
-  @Option(
-      names = "--clock-skew-micros",
-      paramLabel = "N",
-      description =
-          "With --connect: the nodes' wall clocks differ by at most this, and never step. Default: measured.")
-  @Nullable Long clockSkewMicros;
+  /** Has no effect, since real-time order holds under any skew. Existing scripts still run. */
+  @Option(names = "--clock-skew-micros", hidden = true)
+  long clockSkewMicros;
 
   @Mixin TlsOptions tlsOptions;
 
   @Option(names = "--nodes", description = "Nodes of the temporary cluster; at least 3.")
-  int nodeCount = 3;
+  int nodeCount = 6;
 
   @Option(names = "--shards", description = "Shards of the temporary cluster.")
   int shardCount = 12;
@@ -110,12 +107,6 @@ final class VerifyCommand implements Callable<Integer> {
     ArgumentChecks.checkMinimum("--shards", shardCount, 1);
     ArgumentChecks.checkMinimum("--seconds", durationSeconds, 1);
     ArgumentChecks.checkMinimum("--rate", requestsPerSecond, 1);
-    if (clockSkewMicros != null) {
-      ArgumentChecks.checkRange("--clock-skew-micros", clockSkewMicros, 0, 3_600_000_000L);
-      if (connectString == null) {
-        throw new ParameterException(spec.commandLine(), "--clock-skew-micros requires --connect");
-      }
-    }
     long requestCount = (long) durationSeconds * requestsPerSecond;
     if (requestCount > MAX_REQUEST_COUNT) {
       throw new ParameterException(
@@ -150,7 +141,7 @@ final class VerifyCommand implements Callable<Integer> {
     Report report =
         connectString == null
             ? verification.verifyLocalCluster(nodeCount, shardCount)
-            : verification.verifyRunningCluster(connectString, hasBackups, clockSkewMicros);
+            : verification.verifyRunningCluster(connectString, hasBackups);
     if (recordFile == null && report.isPassed()) {
       Files.delete(file);
     } else {

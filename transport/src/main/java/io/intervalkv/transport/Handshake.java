@@ -49,6 +49,8 @@ public record Handshake(
     /** The exchange of cluster maps between nodes. */
     GOSSIP,
     /** The requests of the {@code init} command. */
-    INITIALIZATION
+    INITIALIZATION,
+    /** The queries for the cluster time between nodes. */
+    TIME
   }
 }

@@ -62,11 +62,9 @@ public record Verification(
    *
    * @param hasBackups whether to run the checks that read all rows of the cluster: backup, restore,
    *     export, import and the comparison of replicas
-   * @param clockSkewMicros the known skew of the nodes' wall clocks; null to rely on measurements
    */
-  public Report verifyRunningCluster(
-      String connectString, boolean hasBackups, @Nullable Long clockSkewMicros) throws IOException {
-    return recordAndCheck(connectString, null, hasBackups, clockSkewMicros);
+  public Report verifyRunningCluster(String connectString, boolean hasBackups) throws IOException {
+    return recordAndCheck(connectString, null, hasBackups);
   }
 
   /** Injects faults into a temporary cluster. After a failure, its logs are beside the record. */
@@ -79,9 +77,11 @@ public record Verification(
                 .withDistinctHosts(seed % 2 == 0)
                 .withExtraServerFlags(
                     List.of("--rebuild-delay", Long.toString(REBUILD_DELAY.toSeconds()))),
-            Set.of(ClusterFeature.NETWORK_FAULTS, ClusterFeature.DISK_FAULTS))) {
-      Report report =
-          recordAndCheck(cluster.getConnectString(), cluster, true, /* clockSkewMicros= */ 0L);
+            Set.of(
+                ClusterFeature.NETWORK_FAULTS,
+                ClusterFeature.DISK_FAULTS,
+                ClusterFeature.CLOCK_SKEW))) {
+      Report report = recordAndCheck(cluster.getConnectString(), cluster, true);
       if (!report.isPassed()) {
         for (NodeProcess node : cluster.getNodes()) {
           Path copy = Path.of(recordFile + ".node" + node.getNumber() + ".log");
@@ -95,10 +95,7 @@ public record Verification(
   }
 
   private Report recordAndCheck(
-      String connectString,
-      @Nullable InstrumentedCluster cluster,
-      boolean hasBackups,
-      @Nullable Long clockSkewMicros)
+      String connectString, @Nullable InstrumentedCluster cluster, boolean hasBackups)
       throws IOException {
     String namespace = "verify-" + UUID.randomUUID();
     progress.accept("seed=" + seed + " namespace=" + namespace + " record=" + recordFile);
@@ -108,9 +105,6 @@ public record Verification(
           line ->
               progress.accept(
                   "%5d s  %s".formatted(TimeUnit.NANOSECONDS.toSeconds(recorder.getNanos()), line));
-      if (clockSkewMicros != null) {
-        recorder.record(new Event.StatedClockSkew(clockSkewMicros));
-      }
       SplittableRandom random = new SplittableRandom(seed);
       load.start(requestsPerSecond, random.split());
       if (hasBackups) {

@@ -7,5 +7,7 @@ public enum ClusterFeature {
   /** All connections pass a proxy in this JVM. See {@link InstrumentedCluster#getNetwork}. */
   NETWORK_FAULTS,
   /** The nodes run with {@link SlowDiskAgent}. See {@link InstrumentedCluster#setSyncDelay}. */
-  DISK_FAULTS
+  DISK_FAULTS,
+  /** The wall clocks of the nodes differ. See {@link ClockSkewAgent}. */
+  CLOCK_SKEW
 }

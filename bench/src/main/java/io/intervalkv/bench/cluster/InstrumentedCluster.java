@@ -11,16 +11,25 @@ import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary cluster with CPU pinning, and with injection of network and disk faults. */
 public final class InstrumentedCluster extends LocalCluster {
+  /** How far the wall clock of each node is behind that of the previous one, if they differ. */
+  private static final long CLOCK_LAG_STEP_MICROS = 20_000;
+
   private final LocalClusterSettings settings;
   private final Set<ClusterFeature> features;
   private final CpuList cpus;
@@ -89,14 +98,34 @@ public final class InstrumentedCluster extends LocalCluster {
       builder.command().add("--avoid-leadership");
     }
     if (features.contains(ClusterFeature.DISK_FAULTS)) {
-      Path jarFile = node.getDirectory().resolve("slow-disk-agent.jar");
-      try {
-        builder.command().add(1, SlowDiskAgent.createJvmOption(jarFile, getSyncDelayFile(node)));
-      } catch (IOException exception) {
-        throw new LocalClusterException("cannot write " + jarFile + ": " + exception, exception);
-      }
+      addAgent(builder, node, SlowDiskAgent.class, getSyncDelayFile(node).toString());
+    }
+    if (features.contains(ClusterFeature.CLOCK_SKEW)) {
+      long lagMicros = CLOCK_LAG_STEP_MICROS * (node.getNumber() - 1);
+      addAgent(builder, node, ClockSkewAgent.class, Long.toString(lagMicros));
     }
     return cpus.pinProcess(builder);
+  }
+
+  /** Writes a jar with the agent's classes, because a node's class path has only the product. */
+  private static void addAgent(
+      ProcessBuilder builder, NodeProcess node, Class<?> agentClass, String argument) {
+    Path jarFile = node.getDirectory().resolve(agentClass.getSimpleName() + ".jar");
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().putValue("Premain-Class", agentClass.getName());
+    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jarFile), manifest)) {
+      for (Class<?> type : agentClass.getNestMembers()) {
+        String entryName = type.getName().replace('.', '/') + ".class";
+        output.putNextEntry(new JarEntry(entryName));
+        try (InputStream input = type.getResourceAsStream("/" + entryName)) {
+          Objects.requireNonNull(input, entryName).transferTo(output);
+        }
+      }
+    } catch (IOException exception) {
+      throw new LocalClusterException("cannot write " + jarFile + ": " + exception, exception);
+    }
+    builder.command().add(1, "-javaagent:" + jarFile + "=" + argument);
   }
 
   /**

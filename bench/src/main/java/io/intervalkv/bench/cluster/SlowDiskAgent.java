@@ -1,7 +1,6 @@
 package io.intervalkv.bench.cluster;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassTransform;
@@ -17,10 +16,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.util.Objects;
-import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,26 +28,6 @@ public final class SlowDiskAgent {
   private static volatile @Nullable Path controlFile;
 
   private SlowDiskAgent() {}
-
-  /**
-   * Writes the agent's jar, and returns the JVM option that loads it. The jar holds the agent's
-   * classes, because a node's class path has only the product.
-   */
-  static String createJvmOption(Path jarFile, Path controlFile) throws IOException {
-    Manifest manifest = new Manifest();
-    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    manifest.getMainAttributes().putValue("Premain-Class", SlowDiskAgent.class.getName());
-    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jarFile), manifest)) {
-      for (Class<?> type : SlowDiskAgent.class.getNestMembers()) {
-        String entryName = type.getName().replace('.', '/') + ".class";
-        output.putNextEntry(new JarEntry(entryName));
-        try (InputStream input = type.getResourceAsStream("/" + entryName)) {
-          Objects.requireNonNull(input, entryName).transferTo(output);
-        }
-      }
-    }
-    return "-javaagent:" + jarFile + "=" + controlFile;
-  }
 
   public static void premain(String controlFileName, Instrumentation instrumentation) {
     controlFile = Path.of(controlFileName);

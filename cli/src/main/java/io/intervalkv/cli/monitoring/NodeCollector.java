@@ -210,8 +210,12 @@ final class NodeCollector {
         convertToSeconds(loops, LoopStatus::threadDelayMicros));
     metrics.addGauges(
         "clock_offset_seconds",
-        "The node's wall clock minus the cluster time.",
+        "The node's wall clock minus the median one of the metadata replicas.",
         convertToSeconds(loops, LoopStatus::clockOffsetMicros));
+    metrics.addGauges(
+        "time_uncertainty_seconds",
+        "Distance between the node's bounds of the cluster time; 0 if it is not synchronized.",
+        convertToSeconds(loops, LoopStatus::timeUncertaintyMicros));
     metrics.addGauge(
         "unresponsive_peers",
         "Nodes that share a shard with this one, and do not answer it.",

@@ -125,12 +125,9 @@ final class ServerOptions {
   int snapshotMebibytesPerSecond =
       (int) (MembershipSettings.DEFAULT.snapshotBytesPerSecond() >> 20);
 
-  @Option(
-      names = "--max-clock-skew-micros",
-      paramLabel = "N",
-      description =
-          "Real-time order holds while the nodes' wall clocks differ by at most this. A value above the time of a replication round delays commits. Use one value on all nodes. Default: ${DEFAULT-VALUE}.")
-  long maxClockSkewMicros = NodeTuning.DEFAULT_MAX_CLOCK_SKEW.toNanos() / 1000;
+  /** Has no effect, since nodes measure their uncertainty. Existing configurations still start. */
+  @Option(names = "--max-clock-skew-micros", hidden = true)
+  long maxClockSkewMicros;
 
   @Mixin MonitoringOptions monitoringOptions = new MonitoringOptions();
 
@@ -165,11 +162,6 @@ final class ServerOptions {
       throw new IllegalArgumentException("server needs --data-directory");
     }
     return dataDirectory;
-  }
-
-  private Duration getMaxClockSkew() {
-    ArgumentChecks.checkRange("--max-clock-skew-micros", maxClockSkewMicros, 0, 1_000_000);
-    return Duration.ofNanos(maxClockSkewMicros * 1000);
   }
 
   private MembershipSettings createMembershipSettings() {
@@ -216,7 +208,6 @@ final class ServerOptions {
             loopCount,
             NodeConfig.MIN_MEMORY_BUDGET_BYTES,
             NodeTuning.DEFAULT
-                .withMaxClockSkew(getMaxClockSkew())
                 .withMembership(createMembershipSettings())
                 .withSlowThreshold(monitoringOptions.getSlowThreshold()));
     long heapBytes = Runtime.getRuntime().maxMemory();

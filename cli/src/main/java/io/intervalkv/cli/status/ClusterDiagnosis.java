@@ -56,6 +56,7 @@ final class ClusterDiagnosis {
     STORAGE_SLOW(false),
     LOOP_SLOW(false),
     CLOCK_OFFSET(false),
+    TIME_UNSYNCHRONIZED(false),
     UNDECIDED_TRANSACTIONS(false),
     REPLICAS_MOVING(false);
 
@@ -220,7 +221,13 @@ final class ClusterDiagnosis {
         node,
         loops.stream().mapToLong(loop -> Math.abs(loop.clockOffsetMicros())),
         MAX_CLOCK_OFFSET_MICROS,
-        "has a clock that differs from the cluster time by %d ms");
+        "has a clock that differs from that of the cluster by %d ms");
+    if (loops.stream().anyMatch(loop -> loop.timeUncertaintyMicros() == 0)) {
+      addFinding(
+          Kind.TIME_UNSYNCHRONIZED,
+          node,
+          "is not synchronized with the cluster time: real-time order is in doubt, and snapshots ask all shards");
+    }
   }
 
   private void checkResources(NodeInfo node, Map<String, Long> counters) {

@@ -86,7 +86,7 @@ class NodeChangeTest {
                         List.of(),
                         null))
             .toList();
-    List<LoopDetails> loops = List.of(new LoopDetails(1, false, 0, 0, 0, 0, List.of()));
+    List<LoopDetails> loops = List.of(new LoopDetails(1, false, 0, 0, 0, 0, 300, List.of()));
     return new ClusterStatus.NodeReport(
         node, new NodeDetails(node.nodeId(), loops, replicas, Map.of()), null);
   }

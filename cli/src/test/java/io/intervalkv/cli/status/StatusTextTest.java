@@ -27,7 +27,8 @@ import org.junit.jupiter.api.Test;
 class StatusTextTest {
   private static final int NODE_COUNT = 90;
   private static final int SHARD_COUNT = 300;
-  private static final LoopDetails HEALTHY_LOOP = new LoopDetails(1, false, 0, 0, 0, 0, List.of());
+  private static final LoopDetails HEALTHY_LOOP =
+      new LoopDetails(1, false, 0, 0, 0, 0, 300, List.of());
 
   private final List<NodeInfo> nodes =
       new ArrayList<>(
@@ -120,7 +121,7 @@ class StatusTextTest {
     nodes.add(new NodeInfo(200, new NodeAddress("old", 7400), "zone1", 1).withIsDown(true));
     stoppedNodeIds.add(200);
     loopsByNodeId.put(
-        7, new LoopDetails(1, false, 0, 40_000, 30_000, -3_000_000, List.of(11, 200)));
+        7, new LoopDetails(1, false, 0, 40_000, 30_000, -3_000_000, 0, List.of(11, 200)));
 
     assertThat(createStatus().isHealthy()).isTrue();
     assertThat(ClusterDiagnosis.listFindings(createStatus()))
@@ -131,7 +132,8 @@ class StatusTextTest {
             "node 7 gets no answer from the running nodes 11",
             "node 7 waits 40 ms for its disk on average",
             "node 7 has an event loop that runs 30 ms late on average",
-            "node 7 has a clock that differs from the cluster time by 3000 ms",
+            "node 7 has a clock that differs from that of the cluster by 3000 ms",
+            "node 7 is not synchronized with the cluster time: real-time order is in doubt, and snapshots ask all shards",
             "a replica is moving in 1 of 301 shards: 30");
   }
 
@@ -176,7 +178,7 @@ class StatusTextTest {
 
   @Test
   void isDegradedByBrokenLinkBetweenReplicasOfOneShard() {
-    loopsByNodeId.put(7, new LoopDetails(1, false, 0, 0, 0, 0, List.of(8)));
+    loopsByNodeId.put(7, new LoopDetails(1, false, 0, 0, 0, 0, 300, List.of(8)));
 
     assertThat(createStatus().isHealthy()).isFalse();
     assertThat(formatLines())

@@ -32,15 +32,9 @@ final class FreshVersionQuery {
   private Set<Caller> nextCallers = new LinkedHashSet<>();
   private boolean isRoundPending;
   private long nextRoundNanos;
-  private boolean hasSucceeded;
 
   FreshVersionQuery(Session session) {
     this.session = session;
-  }
-
-  /** Returns whether the session version covers all commits from before the session connected. */
-  boolean hasSucceeded() {
-    return hasSucceeded;
   }
 
   /** Calls {@code handler} once, within half of the time until {@code deadlineNanos}. */
@@ -131,7 +125,6 @@ final class FreshVersionQuery {
         return;
       }
       session.raiseVersion(maxVersion);
-      hasSucceeded |= failure == null;
       isRoundPending = false;
       scheduleRound();
       List.copyOf(callers).forEach(caller -> caller.reportResult(failure));

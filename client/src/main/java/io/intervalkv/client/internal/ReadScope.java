@@ -39,6 +39,9 @@ abstract class ReadScope {
   /** Handles an exception of the size listener. The scope is cancelled before. */
   abstract void handleListenerFailure(Throwable failure);
 
+  /** Sees each reply before its read handles it. */
+  void observeReply(Reply reply) {}
+
   void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
     session.getRouter().sendRequest(shardId, request, deadlineNanos, handler);
   }
@@ -128,6 +131,7 @@ abstract class ReadScope {
         return;
       }
       finishRequest();
+      scope.observeReply(reply);
       scope.reportSize(reply);
       if (!scope.isCancelled && !acceptReply(reply)) {
         scope.cancelRequests();

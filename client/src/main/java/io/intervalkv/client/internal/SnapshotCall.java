@@ -23,6 +23,7 @@ final class SnapshotCall extends ReadScope {
   private final Consumer<SnapshotCall> operation;
   private final Consumer<Throwable> errorHandler;
   private List<Key> firstKeys = List.of();
+  private boolean isVersionInDoubt;
 
   /**
    * @param operation runs again, with another instance, if its first reads are not admitted
@@ -54,10 +55,33 @@ final class SnapshotCall extends ReadScope {
   }
 
   private void deferCall() {
+    SnapshotCall successor = createSuccessor(sessionVersion);
+    admission.deferAttempt(deadlineNanos, () -> successor.startCall(firstKeys), this::failCall);
+  }
+
+  /** Runs the admitted operation again, with reads at or above {@code minVersion}. */
+  void repeatCall(long minVersion) {
+    operation.accept(createSuccessor(Math.max(sessionVersion, minVersion)));
+  }
+
+  private SnapshotCall createSuccessor(long newSessionVersion) {
     var successor =
         new SnapshotCall(
-            session, sessionVersion, deadlineNanos, options, admission, operation, errorHandler);
-    admission.deferAttempt(deadlineNanos, () -> successor.startCall(firstKeys), this::failCall);
+            session, newSessionVersion, deadlineNanos, options, admission, operation, errorHandler);
+    successor.firstKeys = firstKeys;
+    return successor;
+  }
+
+  /** Returns whether any reply so far had {@link Reply.ReadReply#isVersionInDoubt}. */
+  boolean isVersionInDoubt() {
+    return isVersionInDoubt;
+  }
+
+  @Override
+  void observeReply(Reply reply) {
+    isVersionInDoubt |=
+        (reply instanceof Reply.ReadReply read && read.isVersionInDoubt())
+            || (reply instanceof Reply.ScanReply scan && scan.isVersionInDoubt());
   }
 
   /** Reads {@code keys} at a version or at {@link Request.Read#LATEST}. */

@@ -43,6 +43,9 @@ final class SnapshotReader implements SnapshotTransaction {
 
   private boolean isSelectingVersion;
 
+  /** Whether the call that selects the version has asked all shards. */
+  private boolean hasQueriedShards;
+
   /**
    * Why the version may be below a commit that {@link #freshness} requires, or null if it is not.
    */
@@ -105,7 +108,11 @@ final class SnapshotReader implements SnapshotTransaction {
             call.readKeys(
                 copiedKeys,
                 getRequestVersion(),
-                values -> alignValues(call, values, resultHandler)));
+                values -> {
+                  if (!repeatIfVersionIsInDoubt(call)) {
+                    alignValues(call, values, resultHandler);
+                  }
+                }));
   }
 
   @Override
@@ -131,6 +138,9 @@ final class SnapshotReader implements SnapshotTransaction {
                 query,
                 getRequestVersion(),
                 range -> {
+                  if (repeatIfVersionIsInDoubt(call)) {
+                    return;
+                  }
                   if (version == Request.Read.LATEST) {
                     selectVersion(range.validThrough());
                   }
@@ -138,6 +148,33 @@ final class SnapshotReader implements SnapshotTransaction {
                     resultHandler.accept(range.createPage(query, Map.of()));
                   }
                 }));
+  }
+
+  /**
+   * Discards the result of {@code call} and returns true if it would select a version that may be
+   * below an acknowledged commit. The call then runs again, after a query of all shards.
+   */
+  private boolean repeatIfVersionIsInDoubt(SnapshotCall call) {
+    if (version != Request.Read.LATEST
+        || !call.isVersionInDoubt()
+        || hasQueriedShards
+        || freshness == SnapshotFreshness.FIRST_READ) {
+      return false;
+    }
+    queryShards(call.deadlineNanos, () -> call.repeatCall(session.getVersion()));
+    return true;
+  }
+
+  private void queryShards(long deadlineNanos, Runnable continuation) {
+    hasQueriedShards = true;
+    session
+        .getFreshVersionQuery()
+        .raiseSessionVersion(
+            deadlineNanos,
+            failure -> {
+              freshnessFailure = failure;
+              continuation.run();
+            });
   }
 
   /** After a {@link #freshnessFailure}, only the latest state proves that a result is fresh. */
@@ -237,20 +274,14 @@ final class SnapshotReader implements SnapshotTransaction {
 
   /** Passes the lowest version that the snapshot can have to {@code handler}. */
   private void resolveStartVersion(long deadlineNanos, LongConsumer handler) {
-    FreshVersionQuery query = session.getFreshVersionQuery();
     if (isPinned) {
       session.getPendingTokens().verifyVersion(version, deadlineNanos, handler);
     } else if (version != Request.Read.LATEST) {
       handler.accept(version);
-    } else if (freshness == SnapshotFreshness.SNAPSHOT_START
-        || (freshness == SnapshotFreshness.SESSION_START && !query.hasSucceeded())) {
-      query.raiseSessionVersion(
-          deadlineNanos,
-          failure -> {
-            freshnessFailure = failure;
-            resolveTokens(deadlineNanos, handler);
-          });
+    } else if (freshness == SnapshotFreshness.SNAPSHOT_START) {
+      queryShards(deadlineNanos, () -> resolveTokens(deadlineNanos, handler));
     } else {
+      hasQueriedShards = false;
       freshnessFailure = null;
       resolveTokens(deadlineNanos, handler);
     }

@@ -49,6 +49,7 @@ final class StatusConverter {
         loop.storageDelayMicros(),
         loop.threadDelayMicros(),
         loop.clockOffsetMicros(),
+        loop.timeUncertaintyMicros(),
         loop.unresponsiveNodeIds());
   }
 

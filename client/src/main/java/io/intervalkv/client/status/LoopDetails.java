@@ -10,7 +10,9 @@ import java.util.List;
  * @param busyMicros the total time for which the loop has not been waiting for work
  * @param storageDelayMicros the recent mean wait for its log and its state store
  * @param threadDelayMicros the recent mean wait for its thread, which is busy or stalled
- * @param clockOffsetMicros the node's wall clock minus the cluster time
+ * @param clockOffsetMicros the node's wall clock minus the median one of the metadata replicas
+ * @param timeUncertaintyMicros the distance between the node's bounds of the cluster time, or 0 if
+ *     the node is not synchronized, so that real-time order is in doubt
  * @param unresponsiveNodeIds the nodes that share a shard with this loop, and do not answer it
  */
 public record LoopDetails(
@@ -20,4 +22,5 @@ public record LoopDetails(
     long storageDelayMicros,
     long threadDelayMicros,
     long clockOffsetMicros,
+    long timeUncertaintyMicros,
     List<Integer> unresponsiveNodeIds) {}

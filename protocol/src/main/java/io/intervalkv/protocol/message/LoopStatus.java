@@ -13,7 +13,9 @@ import java.util.List;
  * @param busyMicros the total time for which the loop has not been waiting for work
  * @param storageDelayMicros the recent mean wait for its log and its state store
  * @param threadDelayMicros the recent mean wait for its thread, which is busy or stalled
- * @param clockOffsetMicros the node's wall clock minus the cluster time
+ * @param clockOffsetMicros the node's wall clock minus the median one of the metadata replicas
+ * @param timeUncertaintyMicros the distance between the node's bounds of the cluster time, or 0 if
+ *     the node is not synchronized
  * @param unresponsiveNodeIds the nodes that share a shard with this loop, and do not answer it
  */
 public record LoopStatus(
@@ -23,6 +25,7 @@ public record LoopStatus(
     long storageDelayMicros,
     long threadDelayMicros,
     long clockOffsetMicros,
+    long timeUncertaintyMicros,
     List<Integer> unresponsiveNodeIds)
     implements Encodable {
   @Override
@@ -33,6 +36,7 @@ public record LoopStatus(
     writer.writeVarLong(storageDelayMicros);
     writer.writeVarLong(threadDelayMicros);
     writer.writeLong(clockOffsetMicros);
+    writer.writeVarLong(timeUncertaintyMicros);
     writer.writeIntList(unresponsiveNodeIds);
   }
 
@@ -44,6 +48,7 @@ public record LoopStatus(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readLong(),
+        reader.readVarLong(),
         reader.readList(BinaryReader::readVarInt));
   }
 }

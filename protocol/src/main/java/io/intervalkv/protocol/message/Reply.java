@@ -45,17 +45,26 @@ public sealed interface Reply extends Encodable {
    * Results for a non-empty prefix of the requested keys, in their order. The prefix is shorter
    * than the request if the values are large; the client requests the remaining keys again. It is
    * empty only if the {@link IntentClaim#readMode} of a claim allows that.
+   *
+   * @param isVersionInDoubt whether the leader has selected the version without an upper bound of
+   *     the cluster time. It may then be below an acknowledged commit of another shard.
    */
-  record ReadReply(List<ReadResult> results) implements Reply {
+  record ReadReply(List<ReadResult> results, boolean isVersionInDoubt) implements Reply {
+    public ReadReply(List<ReadResult> results) {
+      this(results, false);
+    }
+
     @Override
     public void encode(BinaryWriter writer) {
-      encodeHeader(writer, results.size());
+      encodeHeader(writer, isVersionInDoubt, results.size());
       results.forEach(result -> result.encode(writer));
     }
 
     /** Writes what precedes the results, for a sender that creates no reply object. */
-    public static void encodeHeader(BinaryWriter writer, int resultCount) {
+    public static void encodeHeader(
+        BinaryWriter writer, boolean isVersionInDoubt, int resultCount) {
       writer.writeByte(2);
+      writer.writeBoolean(isVersionInDoubt);
       writer.writeVarLong(resultCount);
     }
   }
@@ -109,9 +118,20 @@ public sealed interface Reply extends Encodable {
    *
    * @param lastKey null if the page covers the whole range. Otherwise the page covers the range
    *     through this key, which may be absent; such a page may have no row.
+   * @param isVersionInDoubt see {@link ReadReply}
    */
-  record ScanReply(List<ScannedRow> rows, @Nullable Key lastKey, long validFrom, long validThrough)
+  record ScanReply(
+      List<ScannedRow> rows,
+      @Nullable Key lastKey,
+      long validFrom,
+      long validThrough,
+      boolean isVersionInDoubt)
       implements Reply {
+    public ScanReply(
+        List<ScannedRow> rows, @Nullable Key lastKey, long validFrom, long validThrough) {
+      this(rows, lastKey, validFrom, validThrough, false);
+    }
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(6);
@@ -119,6 +139,7 @@ public sealed interface Reply extends Encodable {
       writer.writeNullable(lastKey);
       writer.writeLong(validFrom);
       writer.writeLong(validThrough);
+      writer.writeBoolean(isVersionInDoubt);
     }
   }
 
@@ -206,7 +227,10 @@ public sealed interface Reply extends Encodable {
     return switch (type) {
       case 0 -> new MapReply(ClusterMap.decode(reader), reader.readVarLong());
       case 1 -> new StatusReply(NodeStatus.decode(reader));
-      case 2 -> new ReadReply(reader.readList(ReadResult::decode));
+      case 2 -> {
+        boolean isVersionInDoubt = reader.readBoolean();
+        yield new ReadReply(reader.readList(ReadResult::decode), isVersionInDoubt);
+      }
       case 3 -> new StateReply(ParticipantState.decode(reader));
       case 4 -> new WatermarkReply(reader.readNonNegativeLong(), reader.readNonNegativeLong());
       case 5 ->
@@ -217,7 +241,8 @@ public sealed interface Reply extends Encodable {
               reader.readList(ScannedRow::decode),
               reader.readNullable(Key::decode),
               reader.readNonNegativeLong(),
-              reader.readNonNegativeLong());
+              reader.readNonNegativeLong(),
+              reader.readBoolean());
       case 7 -> new PinReply(reader.readNonNegativeLong());
       case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
       case 9 -> new ChecksumReply(reader.readNonNegativeLong(), reader.readLong());

@@ -7,9 +7,8 @@ import io.intervalkv.protocol.codec.Encodable;
 /**
  * The envelope of a reply.
  *
- * @param serverMicros the node's estimate of the cluster time, from which clients create ids. If
- *     the node has not recently compared its clock with another node's, its negated wall clock or 0
- * @param maxClockSkewMicros the node's setting: how far the cluster times of two nodes may differ
+ * @param serverMicros a time that the cluster time has passed, from which clients create ids. If
+ *     the node has no usable time yet, its negated wall clock or 0
  * @param mapEpoch the epoch of the node's cluster map, or 0 if it has none yet
  * @param lastNodeId the highest node id that this map has assigned, or 0
  * @param admissionThreshold the lowest {@link RequestFrame#priority} that the loop asks for
@@ -18,7 +17,6 @@ import io.intervalkv.protocol.codec.Encodable;
 public record ReplyFrame(
     long requestId,
     long serverMicros,
-    long maxClockSkewMicros,
     long mapEpoch,
     int lastNodeId,
     int admissionThreshold,
@@ -28,14 +26,7 @@ public record ReplyFrame(
   @Override
   public void encode(BinaryWriter writer) {
     encodeHeader(
-        writer,
-        requestId,
-        serverMicros,
-        maxClockSkewMicros,
-        mapEpoch,
-        lastNodeId,
-        admissionThreshold,
-        hasLargeBacklog);
+        writer, requestId, serverMicros, mapEpoch, lastNodeId, admissionThreshold, hasLargeBacklog);
     reply.encode(writer);
   }
 
@@ -44,14 +35,12 @@ public record ReplyFrame(
       BinaryWriter writer,
       long requestId,
       long serverMicros,
-      long maxClockSkewMicros,
       long mapEpoch,
       int lastNodeId,
       int admissionThreshold,
       boolean hasLargeBacklog) {
     writer.writeVarLong(requestId);
     writer.writeLong(serverMicros);
-    writer.writeVarLong(maxClockSkewMicros);
     writer.writeVarLong(mapEpoch);
     writer.writeVarLong(lastNodeId);
     writer.writeVarLong(admissionThreshold);
@@ -71,7 +60,6 @@ public record ReplyFrame(
     header.readVarLong();
     header.readVarLong();
     header.readVarLong();
-    header.readVarLong();
     header.readBoolean();
     return Reply.isReadOrStateType(header.readByte());
   }
@@ -84,7 +72,6 @@ public record ReplyFrame(
         writer,
         reader.readVarLong(),
         reader.readLong(),
-        reader.readVarInt(),
         reader.readVarLong(),
         reader.readVarInt(),
         Math.max(reader.readVarInt(), minThreshold),
@@ -97,7 +84,6 @@ public record ReplyFrame(
         new ReplyFrame(
             reader.readVarLong(),
             reader.readLong(),
-            reader.readVarInt(),
             reader.readVarLong(),
             reader.readVarInt(),
             reader.readVarInt(),

@@ -133,7 +133,7 @@ public final class FrameGenerator {
                                 generateLong(),
                                 generateLong(),
                                 generateInt())))),
-            new Reply.ReadReply(generateList(this::generateReadResult)),
+            new Reply.ReadReply(generateList(this::generateReadResult), random.nextBoolean()),
             new Reply.StateReply(generateDecision()),
             new Reply.StateReply(generateVote()),
             new Reply.StateReply(new ParticipantState.Forgotten()),
@@ -158,7 +158,6 @@ public final class FrameGenerator {
                 new ReplyFrame(
                     generateLong(),
                     generateLong(),
-                    generateInt(),
                     generateLong(),
                     generateInt(),
                     generateInt(),
@@ -224,6 +223,7 @@ public final class FrameGenerator {
         generateLong(),
         generateLong(),
         random.nextLong(),
+        generateLong(),
         generateList(this::generateInt));
   }
 

@@ -2,27 +2,62 @@ package io.intervalkv.server.metadata;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.server.time.ClusterClock;
+import io.intervalkv.server.time.HostReports;
+import io.intervalkv.server.time.LeaseRecord;
+import io.intervalkv.server.time.TimeReference;
 import io.intervalkv.storage.state.ShardState;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of the metadata shard: the cluster map. A command is a whole map, or is
- * empty and only confirms the leader.
+ * The replicated state of the metadata shard: the cluster map, and the ceiling of the leases of the
+ * cluster time. A command is a {@link Content}, or is empty and only confirms the leader.
  */
 public final class MetadataStateMachine implements StateMachine {
+  /**
+   * A command or the stored header. Each absent part takes no bytes, and each map takes more than
+   * the 8 of the ceiling, so a map alone is valid too.
+   *
+   * @param ceilingMicros see {@link LeaseRecord#ceilingMicros}; 0 if it is absent
+   */
+  private record Content(@Nullable ClusterMap map, long ceilingMicros) implements Encodable {
+    @Override
+    public void encode(BinaryWriter writer) {
+      if (map != null) {
+        map.encode(writer);
+      }
+      if (ceilingMicros > 0) {
+        writer.writeLong(ceilingMicros);
+      }
+    }
+
+    static Content decode(byte[] bytes) {
+      BinaryReader reader = new BinaryReader(bytes);
+      ClusterMap map = bytes.length > Long.BYTES ? ClusterMap.decode(reader) : null;
+      return new Content(map, reader.hasRemaining() ? reader.readNonNegativeLong() : 0);
+    }
+  }
+
   private final LoopContext context;
   private final BlockingExecutor executor;
   private final MembershipSettings settings;
   private final ShardState state;
   private final Consumer<ClusterMap> mapListener;
+  private final ClusterClock clock;
+  private final HostReports hostReports;
   private @Nullable ClusterMap map;
+  private LeaseRecord leases = LeaseRecord.NONE;
   private @Nullable MapEditor editor;
+  private @Nullable TimeReference reference;
 
   /**
    * @param executor runs the planner
@@ -34,28 +69,45 @@ public final class MetadataStateMachine implements StateMachine {
       MembershipSettings settings,
       ShardState state,
       ShardState.MemoryImage image,
-      Consumer<ClusterMap> mapListener) {
+      Consumer<ClusterMap> mapListener,
+      ClusterClock clock,
+      HostReports hostReports) {
     this.context = context;
     this.executor = executor;
     this.settings = settings;
     this.state = state;
     this.mapListener = mapListener;
+    this.clock = clock;
+    this.hostReports = hostReports;
     byte[] header = image.header();
     if (header != null) {
-      map = ClusterMap.decode(new BinaryReader(header));
-      mapListener.accept(map);
+      adoptContent(Content.decode(header));
     }
   }
 
   @Override
   public void applyCommand(long index, byte[] payload) {
+    Content command = Content.decode(payload);
     if (payload.length > 0) {
-      map = ClusterMap.decode(new BinaryReader(payload));
-      state.putHeader(map);
+      adoptContent(command);
+      state.putHeader(new Content(map, leases.ceilingMicros()));
+    }
+    if (command.ceilingMicros() > 0) {
+      if (reference != null) {
+        reference.handleCommit();
+      }
+    } else if (editor != null) {
+      editor.handleApplied();
+    }
+  }
+
+  private void adoptContent(Content content) {
+    if (content.map() != null) {
+      map = content.map();
       mapListener.accept(map);
     }
-    if (editor != null) {
-      editor.handleApplied();
+    if (content.ceilingMicros() > 0) {
+      leases = LeaseRecord.createForGrant(content.ceilingMicros(), clock);
     }
   }
 
@@ -64,7 +116,40 @@ public final class MetadataStateMachine implements StateMachine {
     ClusterMap nodeMap = context.getClusterMap();
     ClusterMap latestMap = map == null || map.getEpoch() < nodeMap.getEpoch() ? nodeMap : map;
     editor = new MapEditor(context, executor, settings, proposer, latestMap);
-    return new MetadataService(context, editor, () -> editor = null);
+    ScopedEventLoop term = new ScopedEventLoop(context.getEventLoop(), "the time reference");
+    reference = new TimeReference(term, clock, hostReports, new TermLeaseLog(proposer));
+    reference.start();
+    return new MetadataService(
+        context,
+        editor,
+        () -> {
+          term.close();
+          editor = null;
+          reference = null;
+        });
+  }
+
+  private final class TermLeaseLog implements TimeReference.LeaseLog {
+    private final Proposer proposer;
+
+    TermLeaseLog(Proposer proposer) {
+      this.proposer = proposer;
+    }
+
+    @Override
+    public ClusterMap getClusterMap() {
+      return context.getClusterMap();
+    }
+
+    @Override
+    public LeaseRecord getLeaseRecord() {
+      return leases;
+    }
+
+    @Override
+    public void proposeGrant(long ceilingMicros) {
+      proposer.propose(new Content(null, ceilingMicros).encodeToBytes());
+    }
   }
 
   @Override

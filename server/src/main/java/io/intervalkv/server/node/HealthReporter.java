@@ -26,8 +26,6 @@ final class HealthReporter {
   /** Limits how much of a pause of this loop counts against its peers. */
   private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long TIME_QUERY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private final ReplicaEnvironment environment;
   private final List<ReplicaDriver> replicas;
   private final long rebuildDelayNanos;
@@ -35,7 +33,6 @@ final class HealthReporter {
   private final MetadataReporter reporter;
   private Map<Integer, Long> silentNanosByEndpoint = new HashMap<>();
   private long lastCheckNanos;
-  private long nextTimeQueryNanos = Long.MIN_VALUE;
 
   HealthReporter(
       ReplicaEnvironment environment,
@@ -70,7 +67,6 @@ final class HealthReporter {
         && isNodeReachable.getAsBoolean()) {
       sendReport(localNode.nodeId(), false);
     }
-    queryClusterTime(map, localNode, nowNanos);
     Map<Integer, Long> previousSilences = silentNanosByEndpoint;
     silentNanosByEndpoint = new HashMap<>();
     for (Peer peer : environment.getPeerMonitor().getActivePeers()) {
@@ -83,17 +79,6 @@ final class HealthReporter {
           sendReport(node.nodeId(), true);
         }
       }
-    }
-  }
-
-  /** A node without replicas has no peer, so only a reply can show the offset of its clock. */
-  private void queryClusterTime(ClusterMap map, NodeInfo localNode, long nowNanos) {
-    if (nowNanos >= nextTimeQueryNanos
-        && replicas.isEmpty()
-        && Endpoints.getLoopIndex(environment.getEndpoint()) == 0
-        && map.listHostedShards(localNode.nodeId()).isEmpty()
-        && reporter.sendReport(new Request.ListNodes())) {
-      nextTimeQueryNanos = nowNanos + TIME_QUERY_INTERVAL_NANOS;
     }
   }
 

@@ -18,7 +18,6 @@ import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.metadata.MetadataStateMachine;
 import io.intervalkv.server.metrics.LoopDiagnostics;
-import io.intervalkv.server.peer.ClusterClock;
 import io.intervalkv.server.peer.LoopHealth;
 import io.intervalkv.server.peer.LoopSampler;
 import io.intervalkv.server.peer.Peer;
@@ -99,7 +98,6 @@ final class LoopRuntime
             tuning.failureDetection(),
             map,
             endpoint,
-            new ClusterClock(loop, tuning.maxClockSkew()),
             new TickTimer(loop, tuning.failureDetection(), this::tick),
             node.healthMonitor,
             this::routeFrame,
@@ -221,12 +219,6 @@ final class LoopRuntime
     }
   }
 
-  private long getClockOffsetMicros() {
-    return !isClockVerified() && router.hasRecentServerTime()
-        ? loop.getWallClockMicros() - router.getServerMicros()
-        : peerMonitor.getClock().getLocalErrorMicros();
-  }
-
   void addStatus(NodeStatus status) {
     LoopHealth health = peerMonitor.getHealth();
     status
@@ -238,7 +230,8 @@ final class LoopRuntime
                 loop.getBusyNanos() / 1000,
                 health.getMeanStorageNanos() / 1000,
                 health.getMeanLatenessNanos() / 1000,
-                getClockOffsetMicros(),
+                node.clock.computeWallErrorMicros(loop.getWallClockMicros()),
+                node.clock.getUncertaintyMicros(),
                 peerMonitor.listUnresponsiveNodeIds()));
     status
         .counters()
@@ -303,22 +296,27 @@ final class LoopRuntime
 
   @Override
   public long getClusterMicros() {
-    return peerMonitor.getClock().getClusterMicros();
+    return node.clock.getVersionMicros();
+  }
+
+  @Override
+  public long getLatestClusterMicros() {
+    return node.clock.getLatestMicros();
   }
 
   @Override
   public long getPastClusterMicros() {
-    return peerMonitor.getClock().getPastClusterMicros();
+    return node.clock.getEarliestMicros();
   }
 
   @Override
-  public boolean isClockVerified() {
-    return peerMonitor.isClockVerified();
+  public boolean requestClusterTime() {
+    return node.clock.requestTime();
   }
 
   @Override
   public void observeLoggedTime(long micros) {
-    peerMonitor.getClock().observeLoggedTime(micros);
+    node.clock.observeLoggedTime(micros);
   }
 
   @Override
@@ -386,7 +384,14 @@ final class LoopRuntime
       ShardInfo shard, ShardState state, ShardState.MemoryImage image) {
     return shard.shardId() == ClusterMap.METADATA_SHARD_ID
         ? new MetadataStateMachine(
-            this, backgroundExecutor, tuning.membership(), state, image, node::offerMap)
+            this,
+            backgroundExecutor,
+            tuning.membership(),
+            state,
+            image,
+            node::offerMap,
+            node.clock,
+            node.hostReports)
         : new DataShard(this, tuning.shard(), shard, state, image);
   }
 
@@ -439,13 +444,10 @@ final class LoopRuntime
   }
 
   @Override
-  public long getMaxClockSkewMicros() {
-    return peerMonitor.getClock().getMaxClockSkewMicros();
-  }
-
-  @Override
   public long getServerMicros() {
-    return isClockVerified() ? getClusterMicros() : -Math.max(0, loop.getWallClockMicros());
+    return node.clock.isUsable()
+        ? node.clock.getEarliestMicros()
+        : -Math.max(0, loop.getWallClockMicros());
   }
 
   @Override

@@ -17,6 +17,9 @@ import io.intervalkv.server.loop.RoundClock;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.peer.HealthMonitor;
+import io.intervalkv.server.time.ClusterClock;
+import io.intervalkv.server.time.HostReports;
+import io.intervalkv.server.time.TimeExchange;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.state.ReplicaChecksum;
 import io.intervalkv.transport.Connection;
@@ -52,6 +55,8 @@ public final class Node {
   final RoundClock roundClock = new RoundClock();
 
   final HealthMonitor healthMonitor;
+  final ClusterClock clock;
+  final HostReports hostReports = new HostReports();
 
   /** Is 0 while a joining node has none. */
   private volatile int nodeId;
@@ -61,6 +66,7 @@ public final class Node {
   private final ClusterFormation formation;
   private @Nullable NodeRecordUpdater recordUpdater;
   private @Nullable MapGossip gossip;
+  private @Nullable TimeExchange timeExchange;
 
   public Node(NodeConfig config, NodeEnvironment environment) {
     List<NodeEnvironment.LoopResources> resources = environment.getLoops();
@@ -71,6 +77,7 @@ public final class Node {
     }
     this.config = config;
     this.environment = environment;
+    clock = new ClusterClock(environment::getRawNanos);
     healthMonitor =
         new HealthMonitor(config.tuning().failureDetection(), environment.getSchedulingProbe());
     NodeInfo localNode = config.describeNode(resources.size());
@@ -159,6 +166,15 @@ public final class Node {
             config.tuning().membership().gossipInterval(),
             recordUpdater::offerMap);
     gossip.start();
+    timeExchange =
+        new TimeExchange(
+            first.eventLoop(),
+            first.connector(),
+            joinedRecord.nodeId(),
+            gossip.getMap(),
+            clock,
+            hostReports);
+    timeExchange.start();
     new NodeIdConfirmation(
             first.eventLoop(),
             first.connector(),
@@ -181,6 +197,7 @@ public final class Node {
       loop.getEventLoop().execute(() -> loop.updateMap(map));
     }
     Objects.requireNonNull(gossip).spreadMap(map);
+    Objects.requireNonNull(timeExchange).updateMap(map);
   }
 
   /** Reports a committed map, which may be an old one. Called on any loop. */
@@ -196,6 +213,11 @@ public final class Node {
   /** Called on loop 0, once the node has joined its cluster. */
   ConnectionListener acceptGossipConnection(int senderNodeId, Connection connection) {
     return Objects.requireNonNull(gossip).acceptConnection(senderNodeId, connection);
+  }
+
+  /** Called on loop 0, once the node has joined its cluster. */
+  ConnectionListener acceptTimeConnection(Connection connection) {
+    return Objects.requireNonNull(timeExchange).acceptConnection(connection);
   }
 
   /** Called on loop 0. */
@@ -234,6 +256,11 @@ public final class Node {
   /** Tells all loops that the log of one of them is old. May be called on any thread. */
   void reportOldDisk() {
     loops.forEach(loop -> loop.getEventLoop().execute(loop::recordOldDisk));
+  }
+
+  /** Returns whether leaders may select versions without an upper bound of the cluster time. */
+  public boolean isTimeInDoubt() {
+    return clock.isUsable() && clock.getLatestMicros() == 0;
   }
 
   int getLoopCount() {

@@ -52,4 +52,7 @@ public interface NodeEnvironment {
   Map<String, Long> getProcessCounters();
 
   SchedulingProbe getSchedulingProbe();
+
+  /** Returns a monotonic time whose rate no time service adjusts. Called on any loop. */
+  long getRawNanos();
 }

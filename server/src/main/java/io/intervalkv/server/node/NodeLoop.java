@@ -187,6 +187,12 @@ final class NodeLoop implements Acceptor {
         yield node.acceptGossipConnection(
             Endpoints.getNodeId(handshake.sourceEndpoint()), connection);
       }
+      case TIME -> {
+        if (Endpoints.getLoopIndex(endpoint) != 0 || handshake.clusterId() == 0) {
+          throw new ConnectionRefusedException("only loop 0 reports the time, within its cluster");
+        }
+        yield node.acceptTimeConnection(connection);
+      }
       case REPLICATION, CONTROL -> {
         if (runtime == null) {
           throw new ConnectionRefusedException("the node is starting");

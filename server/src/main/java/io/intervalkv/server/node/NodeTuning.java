@@ -18,8 +18,6 @@ import java.time.Duration;
  *     which, with the write buffers, bounds the entries that a restart applies again
  * @param slowThreshold the duration from which a request appears in the {@link SlowLog}
  * @param entryBufferBytes the memory for the unapplied entries of all replicas of the node
- * @param maxClockSkew the difference between the nodes' wall clocks up to which real-time order
- *     holds
  */
 public record NodeTuning(
     RaftSettings raft,
@@ -32,11 +30,7 @@ public record NodeTuning(
     long maxReplayBytes,
     Duration slowThreshold,
     MembershipSettings membership,
-    long entryBufferBytes,
-    Duration maxClockSkew) {
-  /** Shorter than a replication round on one machine, so that acknowledgements need not wait. */
-  public static final Duration DEFAULT_MAX_CLOCK_SKEW = Duration.ofNanos(250_000);
-
+    long entryBufferBytes) {
   private static final long MIN_BACKLOG_BYTES = 1 << 20;
 
   public static final NodeTuning DEFAULT =
@@ -78,8 +72,7 @@ public record NodeTuning(
         maxReplayBytes,
         SlowLog.DEFAULT_THRESHOLD,
         MembershipSettings.DEFAULT,
-        Long.MAX_VALUE,
-        DEFAULT_MAX_CLOCK_SKEW);
+        Long.MAX_VALUE);
   }
 
   public NodeTuning withSlowThreshold(Duration newThreshold) {
@@ -94,8 +87,7 @@ public record NodeTuning(
         maxReplayBytes,
         newThreshold,
         membership,
-        entryBufferBytes,
-        maxClockSkew);
+        entryBufferBytes);
   }
 
   public NodeTuning withBuffers(long newEntryBufferBytes, RequestLimits newRequestLimits) {
@@ -110,8 +102,7 @@ public record NodeTuning(
         maxReplayBytes,
         slowThreshold,
         membership,
-        newEntryBufferBytes,
-        maxClockSkew);
+        newEntryBufferBytes);
   }
 
   public NodeTuning withMembership(MembershipSettings newMembership) {
@@ -126,24 +117,7 @@ public record NodeTuning(
         maxReplayBytes,
         slowThreshold,
         newMembership,
-        entryBufferBytes,
-        maxClockSkew);
-  }
-
-  public NodeTuning withMaxClockSkew(Duration newMaxClockSkew) {
-    return new NodeTuning(
-        raft,
-        log,
-        stateStore,
-        failureDetection,
-        shard,
-        snapshot,
-        requestLimits,
-        maxReplayBytes,
-        slowThreshold,
-        membership,
-        entryBufferBytes,
-        newMaxClockSkew);
+        entryBufferBytes);
   }
 
   /** Returns the settings of one of the node's {@code replicaCount} replicas. */

@@ -384,10 +384,6 @@ public final class Peer {
     if (ping.echoNanos() == 0 || roundTripNanos < 0) {
       return;
     }
-    // A ping that waited in a queue bounds the peer's clock too loosely to expose a wrong clock.
-    if (roundTripNanos <= detector.getElectionTimeoutNanos()) {
-      monitor.recordClockSample(endpoint, ping.wallClockMicros(), ping.echoNanos(), nowNanos);
-    }
     detector.getDelays().recordRoundTrip(roundTripNanos);
   }
 

@@ -18,7 +18,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-/** The peers of one loop: their connections, their round trips and their wall clocks. */
+/** The peers of one loop: their connections and their round trips. */
 public final class PeerMonitor {
   /** A congestion counts this long, because admission empties the queues from time to time. */
   private static final long CONGESTION_NANOS = 1_000_000_000;
@@ -30,7 +30,6 @@ public final class PeerMonitor {
   private final int localEndpoint;
   private final BiConsumer<Peer, PeerFrame> frameHandler;
   private final Function<Peer, PeerFrame> reportFactory;
-  private final ClusterClock clock;
   private final long incarnation;
   private final Map<Integer, Peer> peersByEndpoint = new HashMap<>();
   private final LoopHealth health;
@@ -63,7 +62,6 @@ public final class PeerMonitor {
       FailureDetectionSettings settings,
       ClusterMap map,
       int localEndpoint,
-      ClusterClock clock,
       TickTimer tickTimer,
       HealthMonitor healthMonitor,
       BiConsumer<Peer, PeerFrame> frameHandler,
@@ -77,7 +75,6 @@ public final class PeerMonitor {
     this.reportFactory = reportFactory;
     this.health = new LoopHealth(settings);
     this.healthMonitor = healthMonitor;
-    this.clock = clock;
     this.tickTimer = tickTimer;
     this.tickNanos = settings.tickInterval().toNanos();
     this.lastTickNanos = loop.getMonotonicNanos();
@@ -119,9 +116,6 @@ public final class PeerMonitor {
             .map(this::getPeer)
             .toList();
     previousPeers.stream().filter(peer -> !activePeers.contains(peer)).forEach(Peer::disconnect);
-    clock.retainNodes(
-        activePeers.stream().map(peer -> Endpoints.getNodeId(peer.getEndpoint())).toList(),
-        isPeerRequired());
   }
 
   /** Returns the ids of the nodes that have a peer which is not responsive, in ascending order. */
@@ -152,22 +146,6 @@ public final class PeerMonitor {
     return bestRoundTripNanos;
   }
 
-  public ClusterClock getClock() {
-    return clock;
-  }
-
-  /**
-   * Returns whether the clock was recently compared with a peer's, or no quorum has a peer to
-   * compare with.
-   */
-  public boolean isClockVerified() {
-    return !isPeerRequired() || clock.hasPeerSample();
-  }
-
-  private boolean isPeerRequired() {
-    return map.getMetadataShard().replicas().size() > 1;
-  }
-
   /**
    * Returns the lower median of the smoothed round trips to the responsive peers, or 0 if there is
    * none. Waits and leases scale with it, so one slow peer must not raise it.
@@ -190,7 +168,7 @@ public final class PeerMonitor {
     return peer.acceptConnection(handshake.purpose(), connection);
   }
 
-  /** Pings the peers, and updates the delay estimates and the cluster clock. */
+  /** Pings the peers, and updates the delay estimates. */
   public void tick(long nowNanos) {
     double decay = settings.computeDecay(nowNanos - lastTickNanos);
     localStalls.applyDecay(decay);
@@ -212,10 +190,6 @@ public final class PeerMonitor {
     isReplicationThrottled = throttledCount > 1 && throttledCount == responsiveCount;
     if (delayedCount > 1 && delayedCount == responsiveCount) {
       congestionEndNanos = nowNanos + CONGESTION_NANOS;
-    }
-    clock.updateOffset();
-    if (clock.pollAdjustment()) {
-      tickTimer.recordActivity();
     }
   }
 
@@ -291,15 +265,6 @@ public final class PeerMonitor {
 
   void deliverFrame(Peer sender, PeerFrame frame) {
     frameHandler.accept(sender, frame);
-  }
-
-  void recordClockSample(
-      int endpoint, long wallClockMicros, long earliestNanos, long receiveNanos) {
-    // During a move between two loops, this node's clock would count twice in the median.
-    if (Endpoints.getNodeId(endpoint) != Endpoints.getNodeId(localEndpoint)) {
-      clock.recordPeerSample(
-          Endpoints.getNodeId(endpoint), wallClockMicros, earliestNanos, receiveNanos);
-    }
   }
 
   long getIncarnation() {

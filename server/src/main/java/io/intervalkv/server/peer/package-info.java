@@ -1,4 +1,2 @@
-/**
- * The connections between event loops of different nodes, failure detection and the cluster time.
- */
+/** The connections between event loops of different nodes, and failure detection. */
 package io.intervalkv.server.peer;

@@ -21,7 +21,7 @@ public final class AccessPolicy {
           case REQUESTS ->
               handshake.sourceEndpoint() == Endpoints.NONE ? AccessRole.MONITOR : AccessRole.NODE;
           case INITIALIZATION -> AccessRole.ADMINISTRATOR;
-          case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP -> AccessRole.NODE;
+          case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP, TIME -> AccessRole.NODE;
         };
     if (!connection.getOrigin().role().includesRole(requiredRole)) {
       String operation =

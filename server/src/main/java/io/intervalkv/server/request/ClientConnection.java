@@ -172,7 +172,6 @@ final class ClientConnection implements ConnectionListener {
           writer,
           requestId,
           dispatcher.getServerMicros(),
-          dispatcher.getMaxClockSkewMicros(),
           dispatcher.getMapEpoch(),
           dispatcher.getLastNodeId(),
           dispatcher.admission.getThreshold(),

@@ -46,8 +46,6 @@ public final class RequestDispatcher {
     /** See {@link ReplyFrame#serverMicros}. */
     long getServerMicros();
 
-    long getMaxClockSkewMicros();
-
     /** See {@link Reply.MapReply#minPreferredVersion}. */
     long getMinPreferredVersion();
 
@@ -239,10 +237,6 @@ public final class RequestDispatcher {
 
   private boolean isLargePrepare(Request request, int frameBytes) {
     return frameBytes >= limits.minLargeBytes() && request instanceof Request.Prepare;
-  }
-
-  long getMaxClockSkewMicros() {
-    return host == null ? 0 : host.getMaxClockSkewMicros();
   }
 
   long getServerMicros() {

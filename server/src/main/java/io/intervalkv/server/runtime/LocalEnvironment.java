@@ -108,6 +108,11 @@ final class LocalEnvironment implements NodeEnvironment {
   }
 
   @Override
+  public long getRawNanos() {
+    return RawClock.getNanos();
+  }
+
+  @Override
   public SchedulingProbe getSchedulingProbe() {
     return (sleepNanos, callback) -> {
       long dueNanos = System.nanoTime() + sleepNanos;

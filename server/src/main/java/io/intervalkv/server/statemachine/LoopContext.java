@@ -19,28 +19,30 @@ public interface LoopContext {
       int nodeId, Request request, long deadlineNanos, ShardRequester.ReplyHandler handler);
 
   /**
-   * Returns this node's wall clock, corrected if the clocks of its peers prove it wrong. The result
-   * is at least each time passed to {@link #observeLoggedTime}.
+   * Returns the time from which versions are selected: an upper bound of the cluster time, or an
+   * estimate if the node has none. It is at least each time passed to {@link #observeLoggedTime}.
    */
   long getClusterMicros();
 
+  /** Returns an upper bound of the cluster time, or 0 if the node is not synchronized. */
+  default long getLatestClusterMicros() {
+    return getClusterMicros();
+  }
+
   /**
-   * Returns a recent cluster time that no single wrong clock can raise. Only such a time may be
-   * logged or reported to another shard, because that cannot be undone.
+   * Returns a lower bound of the cluster time. Only such a time may be logged or reported to
+   * another shard, because that cannot be undone.
    */
   default long getPastClusterMicros() {
     return getClusterMicros();
   }
 
-  /** Returns false while the cluster time awaits a comparison with the clock of a peer. */
-  default boolean isClockVerified() {
+  /** Returns false while the leaders of data shards must wait for a first sample of the time. */
+  default boolean requestClusterTime() {
     return true;
   }
 
-  /**
-   * Reports a cluster time from an applied log entry, or from another shard. If the wall clocks are
-   * behind it, the cluster time continues from it, slower than real time, until they catch up.
-   */
+  /** Reports a lower bound of the cluster time from an applied log entry, or from another shard. */
   void observeLoggedTime(long micros);
 
   /** Returns the smoothed network round trip to a typical responsive peer. */

@@ -384,11 +384,6 @@ class RequestDispatcherTest {
     }
 
     @Override
-    public long getMaxClockSkewMicros() {
-      return 0;
-    }
-
-    @Override
     public long getServerMicros() {
       return 1;
     }

@@ -35,7 +35,7 @@ final class ClockFaults {
     }
   }
 
-  /** If the clocks are a majority, the cluster time jumps too, and stays ahead after the repair. */
+  /** If the metadata shard has these clocks for long enough, the cluster time jumps too. */
   void injectForwardJump(List<SimulatedNode> nodes, Duration duration) {
     long offsetMicros = drawLogUniform(random, SMALL_JUMP_MICROS, MAX_FORWARD_JUMP_MICROS);
     trace.printLine(() -> "clock offset " + offsetMicros + " microseconds");
@@ -46,7 +46,7 @@ final class ClockFaults {
     }
   }
 
-  /** Moves one clock at a time, which the median of the cluster time must ignore. */
+  /** Moves one clock at a time, which the cluster time must ignore. */
   void injectLargeJump(Machine machine, Duration duration) {
     if (machineWithWrongClock == null) {
       machineWithWrongClock = machine;

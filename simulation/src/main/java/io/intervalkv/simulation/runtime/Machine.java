@@ -14,7 +14,8 @@ public final class Machine {
   private final Map<Machine, Long> oneWayDelaysNanos = new HashMap<>();
   private long clockOffsetMicros;
   private long monotonicOffsetNanos;
-  private boolean hasClockJumped;
+  private long rawOffsetNanos;
+  private int driftPpm;
   private long diskLatencyNanos = TimeUnit.MICROSECONDS.toNanos(300);
   private long networkDelayNanos;
   private long replicationNanosPerByte;
@@ -37,22 +38,35 @@ public final class Machine {
   /** Sets the error of the wall clock, which jumps at once. */
   public void setClockOffsetMicros(long offsetMicros) {
     clockOffsetMicros = offsetMicros;
-    hasClockJumped |= scheduler.getNowNanos() > 0;
   }
 
-  /** Moves the wall and the monotonic clock, like a slew or a faulty clock source, but no timer. */
-  public void advanceClocks(long micros) {
-    setClockOffsetMicros(clockOffsetMicros + micros);
+  /** Moves the wall and the monotonic clock, as a time service does, but no timer. */
+  public void slewClocks(long micros) {
+    clockOffsetMicros += micros;
     monotonicOffsetNanos += micros * 1000;
+  }
+
+  /** Moves all clocks, as a faulty clock source does, but no timer. */
+  public void advanceClocks(long micros) {
+    slewClocks(micros);
+    rawOffsetNanos += micros * 1000;
+  }
+
+  /** Returns the time of the oscillator, which no time service adjusts. */
+  public long getRawNanos() {
+    long nowNanos = scheduler.getNowNanos();
+    return nowNanos + nowNanos / 1000 * driftPpm / 1000 + rawOffsetNanos;
+  }
+
+  /** Sets the frequency error of the oscillator, without a jump of its time. */
+  public void setDriftPpm(int newDriftPpm) {
+    long rawNanos = getRawNanos();
+    driftPpm = newDriftPpm;
+    rawOffsetNanos += rawNanos - getRawNanos();
   }
 
   public long getMonotonicOffsetNanos() {
     return monotonicOffsetNanos;
-  }
-
-  /** Returns whether the clock offset was set after the start of the run. */
-  public boolean hasClockJumped() {
-    return hasClockJumped;
   }
 
   /** Returns the additional delay of packets from this machine to {@code target}. */

@@ -3,35 +3,44 @@ package io.intervalkv.simulation.workload;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.runtime.Draws;
-import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
-/** The constant differences between the wall clocks with which the nodes of a run start. */
+/**
+ * Gives the nodes of a run different clocks, and records when real-time order is in doubt. That is
+ * the case only while a leader is not synchronized with the cluster time, as {@code status} shows.
+ */
 final class ClockSkew {
-  private final SimulatedCluster cluster;
+  private static final long MAX_SKEW_MICROS = TimeUnit.MINUTES.toMicros(10);
 
-  /** By how much the skew exceeds the nodes' {@code maxClockSkew}; zero in most runs. */
-  private final Duration excess;
+  /** The frequency error of an oscillator that the nodes must tolerate. */
+  private static final int MAX_DRIFT_PPM = 150;
+
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final SimulatedCluster cluster;
+  private final HistoryRecorder recorder;
 
   /** Sets the clocks. Must precede the first event of the run. */
-  ClockSkew(SimulatedCluster cluster, RandomGenerator random) {
+  ClockSkew(SimulatedCluster cluster, HistoryRecorder recorder, RandomGenerator random) {
     this.cluster = cluster;
-    this.excess =
-        Draws.drawChance(random, 0.2) ? Draws.drawDuration(random, 1, 100) : Duration.ZERO;
-    long skewMicros =
-        TimeUnit.MICROSECONDS.convert(
-            cluster.getConfiguration().tuning().maxClockSkew().plus(excess));
+    this.recorder = recorder;
+    long skewMicros = Draws.drawLogUniform(random, 100, MAX_SKEW_MICROS);
     for (SimulatedNode node : cluster.getNodes()) {
-      node.getMachine().setClockOffsetMicros(random.nextBoolean() ? skewMicros : 0);
+      node.getMachine().setClockOffsetMicros(random.nextLong(skewMicros));
+      node.getMachine().setDriftPpm(random.nextInt(-1, 2) * MAX_DRIFT_PPM);
     }
   }
 
-  /** Returns the gap above which real-time order must hold; empty if a node's clock has jumped. */
-  Optional<Duration> findMinOrderedGap() {
-    return cluster.getNodes().stream().anyMatch(node -> node.getMachine().hasClockJumped())
-        ? Optional.empty()
-        : Optional.of(excess);
+  /** Polls the nodes until the end of the run. */
+  void recordDoubtPeriods() {
+    cluster.getScheduler().schedule(POLL_INTERVAL_NANOS, this::recordDoubtPeriods);
+    if (cluster.getNodes().stream().anyMatch(SimulatedNode::isLeadingWithTimeInDoubt)) {
+      long nowNanos = cluster.getScheduler().getNowNanos();
+      cluster.getScheduler().getTrace().addCount("check.time_in_doubt_polls", 1);
+      recorder
+          .getHistory()
+          .addDoubtPeriod(nowNanos - POLL_INTERVAL_NANOS, nowNanos + POLL_INTERVAL_NANOS);
+    }
   }
 }

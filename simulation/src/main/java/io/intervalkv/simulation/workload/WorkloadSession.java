@@ -60,7 +60,6 @@ final class WorkloadSession {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final CallTracker calls;
-  private final long creationTime;
   private final Duration sessionTimeout;
   private @Nullable Database database;
   private long lastCommitStartNanos = -1;
@@ -75,7 +74,6 @@ final class WorkloadSession {
     this.recorder = workload.getRecorder();
     this.scheduler = client.getMachine().getScheduler();
     this.random = scheduler.createRandom();
-    this.creationTime = recorder.advanceTime();
     this.calls = new CallTracker(client);
   }
 
@@ -307,11 +305,7 @@ final class WorkloadSession {
     RecordedAttempt attempt = recordAttempt(snapshot, origin, startTime);
     recorder.getHistory().markSnapshotTransaction(attempt.getNumber());
     if (freshness != SnapshotFreshness.FIRST_READ) {
-      recorder
-          .getHistory()
-          .markFreshSnapshot(
-              attempt.getNumber(),
-              freshness == SnapshotFreshness.SNAPSHOT_START ? startTime : creationTime);
+      recorder.getHistory().markFreshSnapshot(attempt.getNumber(), startTime);
     }
     calls.trackCall(
         "snapshot",

@@ -64,7 +64,8 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
     }
     return switch (handshake.purpose()) {
       case REQUESTS -> SocketOutput.Batching.UNTIL_COMPLETE;
-      case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP, INITIALIZATION -> SocketOutput.Batching.NONE;
+      case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP, TIME, INITIALIZATION ->
+          SocketOutput.Batching.NONE;
     };
   }
 

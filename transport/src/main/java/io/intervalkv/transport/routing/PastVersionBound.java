@@ -5,36 +5,34 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A version that the cluster time of every node has passed, if those times differ by at most the
- * nodes' {@code maxClockSkew}. A transaction that begins afterwards gets a higher version. The
- * bound follows from the times in replies and from the local monotonic clock; the local wall clock
- * and network delays cannot raise it. Confined to one event loop.
+ * A version that the cluster time has passed. A transaction that begins afterwards gets a higher
+ * version. The bound follows from the lower bounds in replies and from the local monotonic clock;
+ * the local wall clock and network delays cannot raise it. Confined to one event loop.
  */
 public final class PastVersionBound {
-  /**
-   * A cluster time advances by at least 7/8 of the time that the local monotonic clock measures:
-   * while it waits for the wall clocks, or while this machine slews its clock by up to 1/10.
-   */
+  /** A time service can accelerate the local monotonic clock by up to 1/10. */
   private static final int DRIFT_DIVISOR = 8;
 
   /** A lower bound then replaces it, so that a report of a wrong clock has no lasting effect. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How far a valid version can be ahead of the lower bound of the node that selected it. */
+  private static final long MAX_LEAD_MICROS =
+      Limits.MAX_TIME_UNCERTAINTY_MICROS + Limits.MAX_VERSION_LEAD_MICROS;
+
   private final EventLoop loop;
   private long pastVersion;
   private long boundNanos;
-  private long lastClockSkewMicros;
 
   PastVersionBound(EventLoop loop) {
     this.loop = loop;
   }
 
-  void addReport(long serverMicros, long maxClockSkewMicros, long nowNanos) {
+  void addReport(long serverMicros, long nowNanos) {
     if (serverMicros <= 0) {
       return;
     }
-    lastClockSkewMicros = maxClockSkewMicros;
-    long version = serverMicros - maxClockSkewMicros - 1;
+    long version = serverMicros - 1;
     if (version > extrapolateVersion(nowNanos) || nowNanos - boundNanos > MAX_AGE_NANOS) {
       pastVersion = version;
       boundNanos = nowNanos;
@@ -43,17 +41,16 @@ public final class PastVersionBound {
 
   /**
    * Returns the time until {@code version}, which a reply has just reported or implied, is in the
-   * past on every node. That is at most {@code maxClockSkew} plus {@link
-   * Limits#MAX_VERSION_LEAD_MICROS}, and the allowance for drift, however far ahead {@code version}
-   * is.
+   * past. That is at most {@link #MAX_LEAD_MICROS} and the allowance for drift, however far ahead
+   * {@code version} is.
    */
   public long computeDelayNanos(long version) {
     if (version <= pastVersion) {
       return 0;
     }
     long nowNanos = loop.getMonotonicNanos();
-    // The version is itself a report: some node's cluster time was within the maximum lead of it.
-    addReport(version - Limits.MAX_VERSION_LEAD_MICROS, lastClockSkewMicros, nowNanos);
+    // The version is itself a report: some node's lower bound was within the maximum lead of it.
+    addReport(version - MAX_LEAD_MICROS, nowNanos);
     long remainingNanos =
         TimeUnit.MICROSECONDS.toNanos(Math.max(0, version - extrapolateVersion(nowNanos)));
     return remainingNanos + remainingNanos / (DRIFT_DIVISOR - 1);

@@ -106,7 +106,7 @@ public final class ShardRouter implements ShardRequester {
   void startSession(long serverMicros, long minPreferredVersion, ClusterMapLoader loader) {
     initialMinPreferredVersion = minPreferredVersion;
     initialLoader = loader;
-    clock.addSample(0, serverMicros, loop.getMonotonicNanos());
+    clock.addSample(serverMicros, loop.getMonotonicNanos());
     refresher.scheduleIdleSearch();
   }
 
@@ -474,8 +474,8 @@ public final class ShardRouter implements ShardRequester {
     @Override
     public void handleReply(RequestChannel channel, ReplyFrame frame) {
       long nowNanos = loop.getMonotonicNanos();
-      clock.addSample(Endpoints.getNodeId(channel.getEndpoint()), frame.serverMicros(), nowNanos);
-      pastVersionBound.addReport(frame.serverMicros(), frame.maxClockSkewMicros(), nowNanos);
+      clock.addSample(frame.serverMicros(), nowNanos);
+      pastVersionBound.addReport(frame.serverMicros(), nowNanos);
       refresher.recordEpoch(channel, frame.mapEpoch(), frame.lastNodeId());
       channel.getLoad().recordReply(frame, nowNanos);
       PendingRequest request = requests.findRequest(frame.requestId());

@@ -136,8 +136,7 @@ class ForwardedConnectionTest {
     }
 
     int forwardThreshold(int nodeThreshold) {
-      var frame =
-          new ReplyFrame(1, 1, 500, 300, 3, nodeThreshold, true, new Reply.ReadReply(List.of()));
+      var frame = new ReplyFrame(1, 1, 300, 3, nodeThreshold, true, new Reply.ReadReply(List.of()));
       nodeListener.handleFrame(new BinaryReader(frame.encodeToBytes()));
       ReplyFrame copy = ReplyFrame.decode(new BinaryReader(session.lastFrame));
       assertThat(copy)
@@ -149,8 +148,7 @@ class ForwardedConnectionTest {
 
     void sendReply(long requestId, Reply reply) {
       nodeListener.handleFrame(
-          new BinaryReader(
-              new ReplyFrame(requestId, 1, 500, 300, 3, 0, true, reply).encodeToBytes()));
+          new BinaryReader(new ReplyFrame(requestId, 1, 300, 3, 0, true, reply).encodeToBytes()));
     }
 
     void sendReply(int sizeBytes) {

@@ -325,10 +325,10 @@ class ShardRouterTest {
   }
 
   @Test
-  void outvotesOneWrongClockAndFollowsAStep() {
+  void usesTheHighestRecentReportOfTheClusterTime() {
     cluster.script = call -> call.sendReply(SUCCESS);
     cluster.clockOffsetMicrosByNodeId.putAll(
-        Map.of(1, HOUR_MICROS, 2, HOUR_MICROS, 3, 9 * HOUR_MICROS));
+        Map.of(1, HOUR_MICROS, 2, HOUR_MICROS, 3, -9 * HOUR_MICROS));
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
       router.sendToNode(nodeId, new Request.GetStatus(), loop.getNanosAfterMillis(100), handler);
     }

@@ -60,7 +60,6 @@ public final class ScriptedCluster implements Connector {
   public Consumer<Call> script = call -> {};
   public boolean hasLargeBacklog;
   public int admissionThreshold;
-  public long maxClockSkewMicros;
   public int connectCount;
   public int mapRequestCount;
 
@@ -187,7 +186,6 @@ public final class ScriptedCluster implements Connector {
           new ReplyFrame(
                   requestId,
                   serverMicros,
-                  maxClockSkewMicros,
                   getMap().getEpoch(),
                   getMap().getLastNodeId(),
                   admissionThreshold,

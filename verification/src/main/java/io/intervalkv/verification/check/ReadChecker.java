@@ -101,20 +101,12 @@ final class ReadChecker {
       }
       reader.maxReadVersion = Math.max(reader.maxReadVersion, key.getVersion(position));
       checkReportedVersions(reader, read, key, position);
-      int confirmedPosition = findRequiredPosition(reader, index, key);
+      int confirmedPosition = key.findConfirmedPosition(reader.attempt.beginNanos());
       if (position < confirmedPosition) {
         reportMissedWrite(reader, read, key.getWriter(confirmedPosition));
       }
     }
     return positions;
-  }
-
-  /** Returns the oldest position that is fresh. A snapshot's later reads keep its version. */
-  private static int findRequiredPosition(ResolvedAttempt reader, int readIndex, KeyHistory key) {
-    Attempt.Snapshot snapshot = reader.attempt.snapshot();
-    boolean isFresh =
-        snapshot == null || snapshot.isPinned() || readIndex < snapshot.freshReadCount();
-    return isFresh ? key.findConfirmedPosition(reader.attempt.beginNanos()) : 0;
   }
 
   private int matchRead(ResolvedAttempt reader, Read read, KeyHistory key) {
@@ -217,7 +209,7 @@ final class ReadChecker {
       KeyHistory key = getKey(reader.attempt.reads().get(index));
       if (positions[index] == ANY_ABSENCE) {
         absentKeys.add(key);
-        int confirmedPosition = findRequiredPosition(reader, index, key);
+        int confirmedPosition = key.findConfirmedPosition(reader.attempt.beginNanos());
         freshVersion = Math.max(freshVersion, key.getVersion(confirmedPosition));
       } else if (positions[index] != INVALID) {
         overwriteVersion = Math.min(overwriteVersion, key.getVersion(positions[index] + 1));

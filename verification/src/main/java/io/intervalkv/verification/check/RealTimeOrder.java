@@ -1,12 +1,16 @@
 package io.intervalkv.verification.check;
 
+import io.intervalkv.verification.history.Event.TimeDoubt;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
-/** The order of each attempt after those that were acknowledged to any session before it began. */
+/**
+ * The order of each attempt after those that were acknowledged to any session before it began. An
+ * attempt is exempt if it overlaps a {@link TimeDoubt}. Its reads must still be fresh.
+ */
 final class RealTimeOrder {
-  private record Acknowledgement(ResolvedAttempt resolved, long timeNanos, long clockMicros) {}
+  private record Acknowledgement(ResolvedAttempt resolved, long timeNanos) {}
 
   private final List<Acknowledgement> acknowledgements;
   private final long[] maxVersions;
@@ -16,12 +20,11 @@ final class RealTimeOrder {
 
   /** Requires {@link ResolvedAttempt#maxReadVersion}. */
   RealTimeOrder(History history, Findings findings) {
-    ClockEnvelope clocks = new ClockEnvelope(history);
     acknowledgements =
         history.getAttempts().stream()
             .filter(resolved -> getAcknowledgementNanos(resolved) != ResolvedAttempt.NEVER)
-            .map(resolved -> createAcknowledgement(resolved, clocks))
-            .sorted(Comparator.comparingLong(Acknowledgement::clockMicros))
+            .map(resolved -> new Acknowledgement(resolved, getAcknowledgementNanos(resolved)))
+            .sorted(Comparator.comparingLong(Acknowledgement::timeNanos))
             .toList();
     maxVersions =
         acknowledgements.stream()
@@ -29,31 +32,26 @@ final class RealTimeOrder {
             .mapToLong(resolved -> Math.max(resolved.version, resolved.maxReadVersion))
             .toArray();
     Arrays.parallelPrefix(maxVersions, Math::max);
-    long[] clockMicros =
-        acknowledgements.stream().mapToLong(Acknowledgement::clockMicros).toArray();
+    long[] timesNanos = acknowledgements.stream().mapToLong(Acknowledgement::timeNanos).toArray();
+    List<TimeDoubt> doubts = history.getEvents(TimeDoubt.class);
     predecessorIndexes =
         history.getAttempts().stream()
-            .mapToLong(
-                resolved ->
-                    clocks.getBeginMicros(
-                        resolved.attempt.beginNanos(), resolved.attempt.endNanos()))
             .mapToInt(
-                beginMicros ->
-                    beginMicros == Long.MIN_VALUE
+                resolved ->
+                    isExempt(resolved, doubts)
                         ? -1
-                        : SortedArrays.findLastAtMost(clockMicros, beginMicros - 1))
+                        : SortedArrays.findLastAtMost(
+                            timesNanos, resolved.attempt.beginNanos() - 1))
             .toArray();
     reportStrictness(history, findings);
   }
 
-  private static Acknowledgement createAcknowledgement(
-      ResolvedAttempt resolved, ClockEnvelope clocks) {
-    long timeNanos = getAcknowledgementNanos(resolved);
-    // An attempt must not follow itself, also if the clock offsets fall while it runs.
-    long beginMicros =
-        clocks.getBeginMicros(resolved.attempt.beginNanos(), resolved.attempt.endNanos());
-    return new Acknowledgement(
-        resolved, timeNanos, Math.max(beginMicros, clocks.getAcknowledgementMicros(timeNanos)));
+  private static boolean isExempt(ResolvedAttempt resolved, List<TimeDoubt> doubts) {
+    return doubts.stream()
+        .anyMatch(
+            doubt ->
+                doubt.beginNanos() <= resolved.attempt.endNanos()
+                    && doubt.endNanos() >= resolved.attempt.beginNanos());
   }
 
   private static long getAcknowledgementNanos(ResolvedAttempt resolved) {
@@ -63,7 +61,7 @@ final class RealTimeOrder {
     return resolved.attempt.reads().isEmpty() ? ResolvedAttempt.NEVER : resolved.attempt.endNanos();
   }
 
-  /** The gaps show how much of the order the clocks left unchecked. */
+  /** The count and the gaps show how strict the check was. */
   private void reportStrictness(History history, Findings findings) {
     long[] gapsNanos =
         history.getAttempts().stream()

@@ -109,9 +109,8 @@ public record Attempt(
    * The version of a snapshot.
    *
    * @param version {@link Read#NO_VERSION} through a gateway, which does not report it
-   * @param freshReadCount how many of the first reads must be fresh; 0 if it is pinned
    */
-  public record Snapshot(long version, boolean isPinned, int freshReadCount) {}
+  public record Snapshot(long version, boolean isPinned) {}
 
   /** The counter at {@code key} was said to be absent, or else too near its bound. */
   public record Rejection(String key, boolean isAbsent) {}

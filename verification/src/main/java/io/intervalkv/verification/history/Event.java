@@ -21,8 +21,7 @@ public sealed interface Event
         Event.ClientDeath,
         Event.LateCall,
         Event.Stall,
-        Event.ClockBounds,
-        Event.StatedClockSkew,
+        Event.TimeDoubt,
         Event.WarmUpEnd,
         Event.Anomaly,
         Event.RunEnd {
@@ -87,25 +86,9 @@ public sealed interface Event
   record WarmUpEnd(long timeNanos) implements Event {}
 
   /**
-   * From the times of requests and replies: during this interval, the cluster time of one loop of a
-   * node, minus the time of the record, was from {@code minOffsetMicros} through {@code
-   * maxOffsetMicros}.
-   *
-   * @param maxClockSkewMicros the node's setting
+   * Between these times, a leader has reported that it is not synchronized with the cluster time.
    */
-  record ClockBounds(
-      long beginNanos,
-      long endNanos,
-      long minOffsetMicros,
-      long maxOffsetMicros,
-      long maxClockSkewMicros)
-      implements Event {}
-
-  /**
-   * The wall clocks of the nodes are known to differ by at most {@code skewMicros}, and not to
-   * step.
-   */
-  record StatedClockSkew(long skewMicros) implements Event {}
+  record TimeDoubt(long beginNanos, long endNanos) implements Event {}
 
   /** A violation that is evident without the rest of the record. */
   record Anomaly(long timeNanos, ViolationKind kind, String detail) implements Event {}

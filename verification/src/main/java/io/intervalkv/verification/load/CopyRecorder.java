@@ -38,7 +38,7 @@ record CopyRecorder(
           new Read(
               name, keySpace.getShardId(name), Read.ABSENT, 0, Read.NO_VERSION, version, version));
     }
-    recordAttempt(List.copyOf(reads.values()), new Attempt.Snapshot(version, true, 0));
+    recordAttempt(List.copyOf(reads.values()), new Attempt.Snapshot(version, true));
   }
 
   void recordAbandonment() {

@@ -118,9 +118,7 @@ final class GatewayCaller implements IdempotentCaller, AutoCloseable {
               ViolationKind.SNAPSHOT_EXPIRED, abort.response.getError().getMessage());
         }
       }
-      Attempt.Snapshot snapshot =
-          new Attempt.Snapshot(
-              Read.NO_VERSION, false, hasToken ? view.getFirstCallReadCount() : Integer.MAX_VALUE);
+      Attempt.Snapshot snapshot = new Attempt.Snapshot(Read.NO_VERSION, false);
       Attempt attempt = view.createAttempt(status, 0, snapshot, null);
       session.recordAttempt(
           hasToken ? attempt : attempt.withSession((int) -(requestId % Session.IDS_PER_SESSION)));

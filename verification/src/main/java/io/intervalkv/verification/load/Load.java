@@ -1,5 +1,6 @@
 package io.intervalkv.verification.load;
 
+import io.intervalkv.bench.cluster.TimeDoubtProbe;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Event;
@@ -32,7 +33,7 @@ public final class Load implements AutoCloseable {
   private final GatewayCaller gatewayCaller;
   private final IdempotentRequests idempotentRequests;
   private final RequestMix requestMix;
-  private final ClockObserver clockObserver;
+  private final TimeDoubtProbe timeDoubtProbe;
   private final List<CopyReader> copyReaders = new ArrayList<>();
   private volatile boolean isStopped;
 
@@ -52,8 +53,13 @@ public final class Load implements AutoCloseable {
       sessions.forEach(Session::close);
       throw exception;
     }
-    this.clockObserver =
-        new ClockObserver(connectString, sessions.getFirst().getDatabase(), recorder);
+    this.timeDoubtProbe =
+        new TimeDoubtProbe(
+            connectString,
+            sessions.getFirst().getDatabase()::getClusterMap,
+            recorder::getNanos,
+            (beginNanos, endNanos) -> recorder.record(new Event.TimeDoubt(beginNanos, endNanos)),
+            recorder::recordUnexpected);
     this.idempotentRequests = new IdempotentRequests(namespace, recorder);
     this.requestMix =
         new RequestMix(sessions, gatewayCaller, idempotentRequests, resolver, recorder);
@@ -171,7 +177,7 @@ public final class Load implements AutoCloseable {
   public void stop() {
     isStopped = true;
     Threads.joinAll(threads);
-    clockObserver.close();
+    timeDoubtProbe.close();
   }
 
   /** Queries the outcomes again and reads all keys. Gives up after {@code timeout}. */

@@ -126,7 +126,7 @@ final class PinnedSnapshotReader implements AutoCloseable {
             currentPin.beginNanos());
     Status status = SnapshotReader.runReads(view, () -> readRows(view, snapshot, currentPin));
     owner.recordAttempt(
-        view.createAttempt(status, 0, new Attempt.Snapshot(token.version(), true, 0), null));
+        view.createAttempt(status, 0, new Attempt.Snapshot(token.version(), true), null));
   }
 
   private void readRows(RecordedView view, PinnedSnapshot snapshot, Pin currentPin) {

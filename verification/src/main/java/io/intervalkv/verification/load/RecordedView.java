@@ -30,7 +30,6 @@ class RecordedView {
   private final long id;
   private final long beginNanos;
   private final List<Read> reads = new ArrayList<>();
-  private int firstCallReadCount = -1;
 
   RecordedView(Session session, Session.Invocation invocation, ReadCalls view, long beginNanos) {
     this.session = session;
@@ -45,11 +44,6 @@ class RecordedView {
     return id;
   }
 
-  /** Returns how many reads the first call made, or 0 if it was a scan of several pages. */
-  int getFirstCallReadCount() {
-    return Math.max(0, firstCallReadCount);
-  }
-
   Read read(String name) {
     return readAll(List.of(name)).getFirst();
   }
@@ -61,7 +55,6 @@ class RecordedView {
         IntStream.range(0, names.size())
             .mapToObj(index -> noteRead(keySpace.decodeRead(names.get(index), values.get(index))))
             .toList();
-    noteCall(1);
     return results;
   }
 
@@ -92,7 +85,6 @@ class RecordedView {
       recordAnomaly(ViolationKind.WRONG_ROWS, "the unordered rows " + keys);
     }
     List<Read> results = noteRows(names.stream().filter(options::isSelected).toList(), rows);
-    noteCall(pageCount);
     return results;
   }
 
@@ -127,12 +119,6 @@ class RecordedView {
       recordAnomaly(ViolationKind.OWN_WRITE_MISSED, read + " after " + write);
     }
     return read;
-  }
-
-  private void noteCall(int callCount) {
-    if (firstCallReadCount < 0) {
-      firstCallReadCount = callCount == 1 ? reads.size() : 0;
-    }
   }
 
   void recordAnomaly(ViolationKind kind, String result) {

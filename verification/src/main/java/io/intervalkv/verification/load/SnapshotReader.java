@@ -24,9 +24,7 @@ final class SnapshotReader {
     Status status = runReads(view, () -> request.body().accept(view));
     OptionalLong version = transaction.getVersion();
     Attempt.Snapshot snapshot =
-        version.isEmpty()
-            ? null
-            : new Attempt.Snapshot(version.getAsLong(), false, view.getFirstCallReadCount());
+        version.isEmpty() ? null : new Attempt.Snapshot(version.getAsLong(), false);
     session.recordAttempt(view.createAttempt(status, 0, snapshot, null));
   }
 

@@ -48,6 +48,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,6 +56,12 @@ class HistoryCheckerTest {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
   private final RecordBuilder record = new RecordBuilder();
+
+  /** {@link RealTimeOrderTest} covers the only check that this exempts. */
+  @BeforeEach
+  void putTheTimeInDoubt() {
+    record.addEvent(new Event.TimeDoubt(0, Long.MAX_VALUE));
+  }
 
   private void assertViolations(ViolationKind... expectedKinds) {
     Report report = record.checkRecord();
@@ -86,7 +93,7 @@ class HistoryCheckerTest {
   private AttemptBuilder addBackup() {
     record.addCommit(10).addPut("x", 1).addCounterPut("count", 1);
     record.addCommit(30).addPut("x", 2).addDelta("count", 1);
-    return record.addReader().setWorkload(Attempt.BACKUP).setSnapshot(20, true, 0);
+    return record.addReader().setWorkload(Attempt.BACKUP).setSnapshot(20, true);
   }
 
   @Test
@@ -398,30 +405,23 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void requiresFreshnessOnlyForFirstReadOfSnapshot() {
+  void requiresFreshnessForEachReadOfSnapshot() {
     record.addCommit(10).addPut("x", 1).setTimes(0, 5);
-    record
-        .addReader()
-        .addInitialRead("y")
-        .addInitialRead("x")
-        .setSnapshot(9, false, 1)
-        .setTimes(6, 9);
-    assertViolations();
-    record.addReader().addInitialRead("x").setSnapshot(9, false, 1).setTimes(6, 9);
+    record.addReader().addInitialRead("y").addInitialRead("x").setSnapshot(9, false).setTimes(6, 9);
     assertViolations(STALE_READ);
   }
 
   @Test
   void rejectsSnapshotThatMissesWriteBelowItsVersion() {
     record.addCommit(10).addPut("x", 1);
-    record.addReader().addUnversionedAbsence("x").setSnapshot(10, true, 0);
+    record.addReader().addUnversionedAbsence("x").setSnapshot(10, true);
     assertViolations(WRONG_VERSION);
   }
 
   @Test
   void rejectsPinBelowAcknowledgedCommit() {
     record.addCommit(10).addPut("x", 1).setTimes(0, 5);
-    record.addReader().setSnapshot(9, true, 0).setTimes(6, 9);
+    record.addReader().setSnapshot(9, true).setTimes(6, 9);
     assertViolations(STALE_READ);
   }
 
@@ -464,17 +464,9 @@ class HistoryCheckerTest {
   void rejectsGatewaySnapshotWithTwoVersions() {
     AttemptBuilder first = record.addCommit(10).addPut("x", 1).addPut("y", 1);
     AttemptBuilder second = record.addCommit(20).addPut("x", 2).addPut("y", 2);
-    record
-        .addReader()
-        .addRead("x", first)
-        .addRead("y", first)
-        .setSnapshot(Read.NO_VERSION, false, 1);
+    record.addReader().addRead("x", first).addRead("y", first).setSnapshot(Read.NO_VERSION, false);
     assertViolations();
-    record
-        .addReader()
-        .addRead("x", first)
-        .addRead("y", second)
-        .setSnapshot(Read.NO_VERSION, false, 1);
+    record.addReader().addRead("x", first).addRead("y", second).setSnapshot(Read.NO_VERSION, false);
     assertViolations(INCONSISTENT_READ, DEPENDENCY_CYCLE);
   }
 

@@ -100,8 +100,8 @@ final class RecordBuilder {
       return this;
     }
 
-    AttemptBuilder setSnapshot(long snapshotVersion, boolean isPinned, int freshReadCount) {
-      snapshot = new Attempt.Snapshot(snapshotVersion, isPinned, freshReadCount);
+    AttemptBuilder setSnapshot(long snapshotVersion, boolean isPinned) {
+      snapshot = new Attempt.Snapshot(snapshotVersion, isPinned);
       return this;
     }
 

@@ -42,6 +42,11 @@ final class ReadCoordinator {
         : atVersion;
   }
 
+  /** See {@link LoopContext#getLatestClusterMicros}. */
+  long getLatestMicros() {
+    return loopContext.getLatestClusterMicros();
+  }
+
   /** Returns whether a committed entry binds all later leaders to a promise of {@code version}. */
   boolean isCovered(long version) {
     return version <= getCoveredVersion();

@@ -24,6 +24,9 @@ abstract class ReadOperation implements Runnable {
   /** Whether the result must include every commit that was acknowledged before the request. */
   final boolean isLatest;
 
+  /** See {@link Reply.ReadReply#isVersionInDoubt}. */
+  final boolean isVersionInDoubt;
+
   private long version;
   private boolean isFirstRound = true;
   private long maxAwaitedCommitVersion;
@@ -37,7 +40,10 @@ abstract class ReadOperation implements Runnable {
     this.coordinator = coordinator;
     this.responder = responder;
     this.isLatest = atVersion == Request.Read.LATEST;
-    this.version = coordinator.selectVersion(sessionVersion, atVersion);
+    // One reading decides both fields, because the synchronization can end at any time.
+    long latestMicros = isLatest ? coordinator.getLatestMicros() : 0;
+    this.isVersionInDoubt = isLatest && latestMicros == 0;
+    this.version = coordinator.selectVersion(Math.max(sessionVersion, latestMicros), atVersion);
   }
 
   /**

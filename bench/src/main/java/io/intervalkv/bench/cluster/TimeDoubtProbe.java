@@ -5,6 +5,9 @@ import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.message.NodeStatus;
+import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -21,40 +24,37 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Asks every loop of every node for its cluster time, 20 times per second, on its own thread. */
-public final class ClockProbe implements AutoCloseable {
-  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+/**
+ * Reports the periods in which a leader is not synchronized with the cluster time. It asks every
+ * node for its status on its own thread, so that a silent node delays no other answer.
+ */
+public final class TimeDoubtProbe implements AutoCloseable {
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long RECONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * The loop {@code endpoint} read {@code clusterMicros} between {@code sendNanos} and {@code
-   * receiveNanos}.
-   */
-  public record Sample(
-      int endpoint,
-      long sendNanos,
-      long receiveNanos,
-      long clusterMicros,
-      long maxClockSkewMicros) {}
+  /** Receives each period. Periods may overlap. */
+  public interface DoubtHandler {
+    void handleDoubt(long beginNanos, long endNanos);
+  }
 
   private final NettyEventLoop loop;
   private final Supplier<ClusterMap> mapSource;
   private final LongSupplier nanoClock;
-  private final Consumer<Sample> sampleHandler;
+  private final DoubtHandler doubtHandler;
   private final Map<Integer, EndpointProbe> probesByEndpoint = new HashMap<>();
 
-  public ClockProbe(
+  public TimeDoubtProbe(
       String connectString,
       Supplier<ClusterMap> mapSource,
       LongSupplier nanoClock,
-      Consumer<Sample> sampleHandler,
+      DoubtHandler doubtHandler,
       Consumer<Throwable> errorHandler) {
     this.mapSource = mapSource;
     this.nanoClock = nanoClock;
-    this.sampleHandler = sampleHandler;
+    this.doubtHandler = doubtHandler;
     this.loop =
         new NettyEventLoop(
-            "clock-probe",
+            "time-doubt-probe",
             /* isDaemon= */ true,
             TlsDirectory.openIfPresent(ConnectString.parse(connectString).tlsDirectory()),
             errorHandler);
@@ -64,22 +64,26 @@ public final class ClockProbe implements AutoCloseable {
   private void probeEndpoints() {
     ClusterMap map = mapSource.get();
     for (NodeInfo node : map.getNodes()) {
-      for (int loopIndex = 0; loopIndex < node.loopCount(); loopIndex++) {
-        probesByEndpoint
-            .computeIfAbsent(
-                Endpoints.createEndpoint(node.nodeId(), loopIndex),
-                endpoint -> new EndpointProbe(map, endpoint))
-            .sendRequest();
-      }
+      probesByEndpoint
+          .computeIfAbsent(
+              Endpoints.createEndpoint(node.nodeId(), 0),
+              endpoint -> new EndpointProbe(map, endpoint))
+          .sendRequest();
     }
     loop.schedule(PERIOD_NANOS, this::probeEndpoints);
   }
 
-  /** Returns after the last call of the sample handler. */
+  /** Returns after the last call of the doubt handler. */
   @Override
   public void close() {
     loop.close();
     loop.awaitTermination();
+  }
+
+  private static boolean isLeadingInDoubt(NodeStatus status) {
+    return status.loops().stream().anyMatch(loop -> loop.timeUncertaintyMicros() == 0)
+        && status.replicas().stream()
+            .anyMatch(replica -> replica.role() == ReplicaStatus.Role.LEADER);
   }
 
   private final class EndpointProbe implements ConnectionListener {
@@ -103,7 +107,7 @@ public final class ClockProbe implements AutoCloseable {
       long nowNanos = nanoClock.getAsLong();
       if (sendNanos == null) {
         sendNanos = nowNanos;
-        connection.send(new RequestFrame(1, 0, 0, new Request.GetClusterMap()));
+        connection.send(new RequestFrame(1, 0, 0, new Request.GetStatus()));
       } else if (nowNanos - sendNanos > RECONNECT_TIMEOUT_NANOS) {
         connection.close();
         probesByEndpoint.remove(endpoint, this);
@@ -114,14 +118,11 @@ public final class ClockProbe implements AutoCloseable {
     public void handleFrame(BinaryReader reader) {
       long receiveNanos = nanoClock.getAsLong();
       ReplyFrame frame = ReplyFrame.decode(reader);
-      if (sendNanos != null && frame.serverMicros() > 0) {
-        sampleHandler.accept(
-            new Sample(
-                endpoint,
-                sendNanos,
-                receiveNanos,
-                frame.serverMicros(),
-                frame.maxClockSkewMicros()));
+      if (sendNanos != null
+          && frame.reply() instanceof Reply.StatusReply reply
+          && isLeadingInDoubt(reply.status())) {
+        // The doubt may have begun just after the previous answer, and last until the next one.
+        doubtHandler.handleDoubt(sendNanos - 2 * PERIOD_NANOS, receiveNanos + 2 * PERIOD_NANOS);
       }
       sendNanos = null;
     }

@@ -1,0 +1,296 @@
+package io.intervalkv.server.time;
+
+import io.intervalkv.protocol.Limits;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * One node's bounds of the cluster time, which the {@link TimeReference} defines. Thread-safe, and
+ * queries take no lock.
+ *
+ * <p>The invariant is that no node's lower bound is above an upper bound that any node holds under
+ * a lease. A leader selects versions from its upper bound on, and a client acknowledges a version
+ * only below some lower bound, so each later transaction gets a higher version.
+ *
+ * <p>Each sample is widened by its whole round trip, so the bounds hold for any delay in either
+ * direction. They assume only that the raw clock's drift is bounded, and do not use the wall clock.
+ */
+public final class ClusterClock {
+  /** The longest lease. A failover of the metadata shard takes much less. */
+  static final long LEASE_MICROS = TimeUnit.SECONDS.toMicros(4);
+
+  /** The rates of the cluster time and of each raw clock differ by at most 500 ppm. */
+  static final int DRIFT_DIVISOR = 2000;
+
+  /** A leader waits this long for a current time, which covers the start of a reference. */
+  private static final long MAX_TIME_WAIT_MICROS = LEASE_MICROS + TimeUnit.SECONDS.toMicros(2);
+
+  /** The ends of two leases from one grant differ by less than this. */
+  private static final long MIN_GRANT_GAP_MICROS = Limits.MAX_TIME_UNCERTAINTY_MICROS;
+
+  private static final long CHECKPOINT_INTERVAL_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** A bound of the cluster time at the raw time {@code rawMicros}. It is unknown if it is 0. */
+  private record Bound(long micros, long rawMicros) {
+    static final Bound UNKNOWN = new Bound(0, 0);
+
+    long extendAsLower(long nowMicros) {
+      long elapsedMicros = nowMicros - rawMicros;
+      return micros == 0 ? 0 : micros + elapsedMicros - Math.ceilDiv(elapsedMicros, DRIFT_DIVISOR);
+    }
+
+    long extendAsUpper(long nowMicros) {
+      long elapsedMicros = nowMicros - rawMicros;
+      return micros == 0 ? 0 : micros + elapsedMicros + Math.ceilDiv(elapsedMicros, DRIFT_DIVISOR);
+    }
+  }
+
+  /**
+   * @param upper is known, and not below {@code lower}, until the raw time {@code leaseEndMicros}
+   */
+  private record Interval(Bound lower, Bound upper, long leaseEndMicros) {
+    static Interval createUnbounded(Bound lower) {
+      return new Interval(lower, Bound.UNKNOWN, Long.MIN_VALUE);
+    }
+
+    long computeWidthMicros(long nowMicros) {
+      return upper.extendAsUpper(nowMicros) - lower.extendAsLower(nowMicros);
+    }
+
+    boolean isLeased(long nowMicros) {
+      return nowMicros < leaseEndMicros;
+    }
+
+    boolean isSynchronized(long nowMicros) {
+      return isLeased(nowMicros)
+          && computeWidthMicros(nowMicros) <= Limits.MAX_TIME_UNCERTAINTY_MICROS;
+    }
+  }
+
+  private final LongSupplier rawClock;
+
+  // All fields except hasDemand are written under the lock of this object.
+  private volatile Interval interval = Interval.createUnbounded(Bound.UNKNOWN);
+
+  /** A raw time that is at most {@link #CHECKPOINT_INTERVAL_MICROS} before the last query. */
+  private volatile long checkpointMicros;
+
+  /** The width of the interval at the last renewal of the lease. */
+  private volatile long lastUncertaintyMicros;
+
+  private volatile long loggedMicros;
+  private volatile long wallOffsetMicros;
+  private volatile boolean isCurrent;
+
+  /** The raw time from which leaders serve although the lower bound is not current. */
+  private volatile long waitEndMicros = NEVER;
+
+  /** Whether a leader has asked for the time since the last {@link #pollDemand}. */
+  private volatile boolean hasDemand;
+
+  /** The raw time at the end of the last long pause. */
+  private volatile long resumeMicros = Long.MIN_VALUE;
+
+  private long epoch;
+
+  /**
+   * @param rawClock the nanoseconds of a monotonic clock that no time service adjusts
+   */
+  public ClusterClock(LongSupplier rawClock) {
+    this.rawClock = rawClock;
+    this.checkpointMicros = rawClock.getAsLong() / 1000;
+  }
+
+  /** Returns a time that the cluster time has passed, and that is at least each logged time. */
+  public long getEarliestMicros() {
+    long nowMicros = getRawMicros();
+    return Math.max(loggedMicros, interval.lower().extendAsLower(nowMicros));
+  }
+
+  /** Returns an upper bound of the cluster time, or 0 if this node is not synchronized. */
+  public long getLatestMicros() {
+    long nowMicros = getRawMicros();
+    Interval current = interval;
+    return current.isSynchronized(nowMicros) ? current.upper().extendAsUpper(nowMicros) : 0;
+  }
+
+  /**
+   * Returns the positive time from which a leader selects versions. Without synchronization it is
+   * an estimate that stays close to the lower bound, so that acknowledgements need no reference.
+   */
+  public long getVersionMicros() {
+    long latestMicros = getLatestMicros();
+    return latestMicros > 0
+        ? Math.max(latestMicros, loggedMicros)
+        : Math.max(1, getEarliestMicros() + lastUncertaintyMicros);
+  }
+
+  /** Returns the positive distance between the bounds, or 0 if this node is not synchronized. */
+  public long getUncertaintyMicros() {
+    long nowMicros = getRawMicros();
+    Interval current = interval;
+    return current.isSynchronized(nowMicros)
+        ? Math.max(1, current.computeWidthMicros(nowMicros))
+        : 0;
+  }
+
+  /** Returns how far {@code wallClockMicros} is ahead of the metadata replicas' median clock. */
+  public long computeWallErrorMicros(long wallClockMicros) {
+    return isCurrent ? wallClockMicros - getEarliestMicros() - wallOffsetMicros : 0;
+  }
+
+  /** Returns whether leaders may serve. That is false for a short time after a start or a pause. */
+  public boolean isUsable() {
+    long nowMicros = getRawMicros();
+    return isCurrent || (nowMicros >= waitEndMicros && getEarliestMicros() > 0);
+  }
+
+  /**
+   * Like {@link #isUsable}, but starts a timeout. If no other node provides a current time until
+   * then, the time continues from the logged one, so that commits do not depend on the reference.
+   */
+  public boolean requestTime() {
+    if (!hasDemand) {
+      hasDemand = true;
+    }
+    if (isUsable()) {
+      return true;
+    }
+    synchronized (this) {
+      waitEndMicros = Math.min(waitEndMicros, getRawMicros() + MAX_TIME_WAIT_MICROS);
+    }
+    return false;
+  }
+
+  /** Raises the lower bound to a time that some shard has logged. */
+  public synchronized void observeLoggedTime(long micros) {
+    if (micros > loggedMicros) {
+      raiseLowerBound(micros, getRawMicros());
+      loggedMicros = micros;
+    }
+  }
+
+  /** Adopts the lower bound from another node's query, unless this node has a lease. */
+  synchronized void observeLowerBound(long micros) {
+    long nowMicros = getRawMicros();
+    if (!interval.isLeased(nowMicros)) {
+      raiseLowerBound(micros, nowMicros);
+    }
+  }
+
+  /** Narrows the bounds with a sample that was taken after the raw time {@code queryMicros}. */
+  synchronized void addSample(TimeSample sample, long queryMicros) {
+    long nowMicros = getRawMicros();
+    if (queryMicros > nowMicros || nowMicros - queryMicros > LEASE_MICROS) {
+      return;
+    }
+    // The addend covers the truncation of both raw times to microseconds.
+    Bound upper = new Bound(sample.latestMicros() + 1, queryMicros);
+    long leaseEndMicros = queryMicros + sample.leaseMicros() - sample.leaseMicros() / DRIFT_DIVISOR;
+    if (nowMicros >= leaseEndMicros) {
+      if (!interval.isLeased(nowMicros)) {
+        raiseLowerBound(sample.earliestMicros(), nowMicros);
+      }
+    } else if (upper.extendAsUpper(nowMicros) < interval.lower().extendAsLower(nowMicros)) {
+      // This raw clock has run too fast, or a new reference has started below this lower bound.
+      // The reference decides, but a logged time stays, and makes the reference step forward.
+      if (loggedMicros <= upper.extendAsUpper(nowMicros)) {
+        interval = Interval.createUnbounded(new Bound(loggedMicros, nowMicros));
+        raiseLowerBound(sample.earliestMicros(), nowMicros);
+      } else {
+        interval = Interval.createUnbounded(interval.lower());
+      }
+    } else {
+      raiseLowerBound(sample.earliestMicros(), nowMicros);
+      adoptLease(sample, upper, leaseEndMicros, nowMicros);
+    }
+    isCurrent |= sample.isCurrent();
+  }
+
+  private void adoptLease(TimeSample sample, Bound upper, long leaseEndMicros, long nowMicros) {
+    Bound ownUpper = interval.upper();
+    // Samples of an earlier grant keep circulating, with an older offset and wider bounds.
+    boolean isNewGrant = leaseEndMicros - MIN_GRANT_GAP_MICROS > interval.leaseEndMicros();
+    if (sample.epoch() == epoch && ownUpper.micros() > 0) {
+      boolean isLower = upper.extendAsUpper(nowMicros) < ownUpper.extendAsUpper(nowMicros);
+      interval =
+          new Interval(
+              interval.lower(),
+              isLower ? upper : ownUpper,
+              Math.max(leaseEndMicros, interval.leaseEndMicros()));
+    } else if (leaseEndMicros > interval.leaseEndMicros()) {
+      epoch = sample.epoch();
+      interval = new Interval(interval.lower(), upper, leaseEndMicros);
+    }
+    if (isNewGrant) {
+      wallOffsetMicros = sample.wallOffsetMicros();
+    }
+    if (isNewGrant && interval.isSynchronized(nowMicros)) {
+      lastUncertaintyMicros = Math.max(0, interval.computeWidthMicros(nowMicros));
+    }
+  }
+
+  /** A lower bound above the upper bound disproves that bound, and so ends its lease. */
+  private void raiseLowerBound(long micros, long nowMicros) {
+    if (micros > interval.lower().extendAsLower(nowMicros)) {
+      Bound lower = new Bound(micros, nowMicros);
+      interval =
+          micros > interval.upper().extendAsUpper(nowMicros)
+              ? Interval.createUnbounded(lower)
+              : new Interval(lower, interval.upper(), interval.leaseEndMicros());
+    }
+  }
+
+  /** Its {@code latestMicros} is the last upper bound, extended also after its lease, or 0. */
+  synchronized TimeSample createSample() {
+    long nowMicros = getRawMicros();
+    return new TimeSample(
+        interval.lower().extendAsLower(nowMicros),
+        interval.upper().extendAsUpper(nowMicros),
+        epoch,
+        interval.isLeased(nowMicros) ? interval.leaseEndMicros() - nowMicros : 0,
+        wallOffsetMicros,
+        isCurrent);
+  }
+
+  /** Returns whether {@link #requestTime} was called since the last call of this method. */
+  boolean pollDemand() {
+    boolean hadDemand = hasDemand;
+    hasDemand = false;
+    return hadDemand;
+  }
+
+  long getResumeMicros() {
+    return resumeMicros;
+  }
+
+  long getLoggedMicros() {
+    return loggedMicros;
+  }
+
+  /** Returns the raw clock. A running node calls this several times per lease. */
+  public long getRawMicros() {
+    long nowMicros = rawClock.getAsLong() / 1000;
+    if (nowMicros - checkpointMicros > CHECKPOINT_INTERVAL_MICROS) {
+      advanceCheckpoint(nowMicros);
+    }
+    return nowMicros;
+  }
+
+  /**
+   * A long pause of the process cannot be told from a jump of the raw clock. The lower bound
+   * therefore excludes it, and the node continues as after a restart.
+   */
+  private synchronized void advanceCheckpoint(long nowMicros) {
+    if (nowMicros - checkpointMicros > LEASE_MICROS) {
+      long earliestMicros = interval.lower().extendAsLower(checkpointMicros);
+      interval = Interval.createUnbounded(new Bound(earliestMicros, nowMicros));
+      epoch = 0;
+      resumeMicros = nowMicros;
+      isCurrent = false;
+      waitEndMicros = NEVER;
+    }
+    checkpointMicros = Math.max(checkpointMicros, nowMicros);
+  }
+}

@@ -1,0 +1,241 @@
+package io.intervalkv.server.time;
+
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Defines the cluster time during one term of the metadata shard's leader, and passes it to the
+ * local {@link ClusterClock}.
+ *
+ * <p>The time runs on the raw clock, and is steered slowly towards the median wall clock of the
+ * shard's hosts. Each lease is a committed entry, so a later leader knows when all have expired.
+ * Until then, no lower bound may pass their upper bounds. A new leader with a lease therefore
+ * continues within its own interval, and nodes notice nothing. Any other start, and any forward
+ * step, waits for that expiry, so every node knows beforehand that it is not synchronized.
+ */
+public final class TimeReference {
+  /** The log of the metadata shard. */
+  public interface LeaseLog {
+    ClusterMap getClusterMap();
+
+    /** Describes all committed grants. */
+    LeaseRecord getLeaseRecord();
+
+    /** Logs a grant. Its commit is reported to {@link #handleCommit}. */
+    void proposeGrant(long ceilingMicros);
+  }
+
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long RENEWAL_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+  /** Steering takes 200 ppm of the permitted drift. The rest is for two oscillators. */
+  private static final int STEERING_DIVISOR = 5000;
+
+  /** The time steps forward if it has been this far behind the wall clocks for the step delay. */
+  private static final long MAX_LAG_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+  /** A step cannot be undone, so a brief error of the wall clocks must not cause one. */
+  private static final long STEP_DELAY_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+  /** For this long, a start waits for the wall clocks of all hosts, and not only of a majority. */
+  private static final long REPORT_TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
+  /** A period without a step of the cluster time. */
+  private static final class Epoch {
+    final long id;
+
+    /** The uncertainty at the takeover, which lasts until the raw time of the next field. */
+    final long inheritedUncertaintyMicros;
+
+    final long inheritedExpiryMicros;
+
+    /** The cluster time minus the raw time. */
+    long offsetMicros;
+
+    long leaseEndMicros = Long.MIN_VALUE;
+
+    Epoch(long id, long offsetMicros, long inheritedUncertaintyMicros, long inheritedExpiryMicros) {
+      this.id = id;
+      this.offsetMicros = offsetMicros;
+      this.inheritedUncertaintyMicros = inheritedUncertaintyMicros;
+      this.inheritedExpiryMicros = inheritedExpiryMicros;
+    }
+  }
+
+  private record Grant(Epoch epoch, long proposalMicros) {}
+
+  private final EventLoop loop;
+  private final ClusterClock clock;
+  private final HostReports reports;
+  private final LeaseLog log;
+  private final long startMicros;
+  private @Nullable Epoch epoch;
+  private @Nullable Grant pendingGrant;
+  private long tickMicros;
+  private long wallOffsetMicros;
+
+  /** The last raw time at which the cluster time was not far behind the wall clocks. */
+  private long noLagMicros;
+
+  private boolean isStepPending;
+
+  /**
+   * @param loop must cancel its timers at the end of the term
+   */
+  public TimeReference(EventLoop loop, ClusterClock clock, HostReports reports, LeaseLog log) {
+    this.loop = loop;
+    this.clock = clock;
+    this.reports = reports;
+    this.log = log;
+    this.startMicros = clock.getRawMicros();
+    this.tickMicros = startMicros;
+  }
+
+  public void start() {
+    loop.schedule(0, this::tick);
+  }
+
+  /** Reports the commit of the last proposed grant. */
+  public void handleCommit() {
+    if (pendingGrant != null) {
+      pendingGrant.epoch().leaseEndMicros =
+          pendingGrant.proposalMicros() + ClusterClock.LEASE_MICROS;
+      pendingGrant = null;
+      publishSample();
+    }
+  }
+
+  private void tick() {
+    loop.schedule(TICK_NANOS, this::tick);
+    long nowMicros = clock.getRawMicros();
+    long elapsedMicros = nowMicros - tickMicros;
+    tickMicros = nowMicros;
+    if (elapsedMicros > ClusterClock.LEASE_MICROS) {
+      // The raw clock may have jumped.
+      epoch = null;
+    }
+    List<HostReports.Report> hostReports =
+        reports.listRecentReports(log.getClusterMap(), nowMicros);
+    if (epoch != null) {
+      followWallClocks(epoch, hostReports, elapsedMicros, nowMicros);
+    }
+    if (epoch == null && pendingGrant == null) {
+      epoch = tryStartEpoch(hostReports, nowMicros);
+      noLagMicros = nowMicros;
+    }
+    if (epoch != null
+        && pendingGrant == null
+        && nowMicros + ClusterClock.LEASE_MICROS - RENEWAL_INTERVAL_MICROS
+            >= epoch.leaseEndMicros) {
+      pendingGrant = new Grant(epoch, nowMicros);
+      log.proposeGrant(nowMicros + epoch.offsetMicros + LeaseRecord.MAX_LEASE_MICROS);
+    }
+    publishSample();
+  }
+
+  private void followWallClocks(
+      Epoch current, List<HostReports.Report> hostReports, long elapsedMicros, long nowMicros) {
+    long clusterMicros = nowMicros + current.offsetMicros;
+    if (hasMajority(hostReports)) {
+      wallOffsetMicros = computeMedianWallClock(hostReports, nowMicros) - clusterMicros;
+      long maxChangeMicros = elapsedMicros / STEERING_DIVISOR;
+      current.offsetMicros += Math.clamp(wallOffsetMicros, -maxChangeMicros, maxChangeMicros);
+    }
+    if (wallOffsetMicros <= MAX_LAG_MICROS || !hasMajority(hostReports)) {
+      noLagMicros = nowMicros;
+    }
+    // The logged time is read before the raw clock, so only a real lead compares as one.
+    if (nowMicros - noLagMicros > STEP_DELAY_MICROS
+        || clock.getLoggedMicros() > clock.getRawMicros() + current.offsetMicros) {
+      isStepPending = true;
+      epoch = null;
+    }
+  }
+
+  private @Nullable Epoch tryStartEpoch(List<HostReports.Report> hostReports, long nowMicros) {
+    TimeSample own = clock.createSample();
+    LeaseRecord leases = log.getLeaseRecord();
+    // If the raw clock has jumped, it does not show how long ago the last grant was.
+    long expiryMicros =
+        Math.max(leases.expiryMicros(), clock.getResumeMicros() + LeaseRecord.MAX_LEASE_MICROS);
+    if (own.leaseMicros() > 0 && !isStepPending) {
+      wallOffsetMicros = own.wallOffsetMicros();
+      return createEpoch(own.latestMicros() - nowMicros, own, expiryMicros);
+    }
+    boolean hasAllReports =
+        hostReports.size() + 1 == TimeSources.listHostIds(log.getClusterMap()).size();
+    boolean isReportWaitOver = nowMicros - startMicros > REPORT_TIMEOUT_MICROS;
+    boolean hasWallClock = hasAllReports || (isReportWaitOver && hasMajority(hostReports));
+    // Without wall clocks, an earlier time continues, and a later step corrects it if necessary.
+    if (!hasWallClock && !(isReportWaitOver && leases.ceilingMicros() > 0)) {
+      return null;
+    }
+    long wallMicros = hasWallClock ? computeMedianWallClock(hostReports, nowMicros) : 0;
+    long knownMicros =
+        Math.max(leases.ceilingMicros(), Math.max(own.earliestMicros(), own.latestMicros()));
+    if (nowMicros < expiryMicros && !haveAllNodesRestarted(own, hostReports)) {
+      return null;
+    }
+    // An expired upper bound is still close to the versions that the other nodes select.
+    boolean isContinued = own.latestMicros() > 0 && !isStepPending;
+    long clusterMicros = isContinued ? knownMicros : Math.max(knownMicros, wallMicros);
+    isStepPending = false;
+    wallOffsetMicros = hasWallClock ? wallMicros - clusterMicros : 0;
+    return createEpoch(clusterMicros - nowMicros, own, Long.MIN_VALUE);
+  }
+
+  private Epoch createEpoch(long offsetMicros, TimeSample own, long inheritedExpiryMicros) {
+    return new Epoch(
+        loop.getRandom().nextLong(1, Long.MAX_VALUE),
+        offsetMicros,
+        tickMicros + offsetMicros - own.earliestMicros(),
+        inheritedExpiryMicros);
+  }
+
+  /** Returns whether each node of the cluster has lost its lease, so that none must expire. */
+  private boolean haveAllNodesRestarted(TimeSample own, List<HostReports.Report> hostReports) {
+    return own.epoch() == 0
+        && hostReports.size() + 1 == log.getClusterMap().getNodes().size()
+        && hostReports.stream()
+            .map(HostReports.Report::frame)
+            .allMatch(frame -> frame.queryMicros() >= startMicros && frame.sample().epoch() == 0);
+  }
+
+  private boolean hasMajority(List<HostReports.Report> hostReports) {
+    return 2 * (hostReports.size() + 1) > log.getClusterMap().getMetadataShard().replicas().size();
+  }
+
+  /** Returns the lower median, because a forward step cannot be undone. */
+  private long computeMedianWallClock(List<HostReports.Report> hostReports, long nowMicros) {
+    long[] wallClocksMicros =
+        LongStream.concat(
+                LongStream.of(loop.getWallClockMicros()),
+                hostReports.stream().mapToLong(report -> report.extendWallClock(nowMicros)))
+            .sorted()
+            .toArray();
+    return Math.max(1, wallClocksMicros[(wallClocksMicros.length - 1) / 2]);
+  }
+
+  private void publishSample() {
+    long nowMicros = clock.getRawMicros();
+    if (epoch == null || nowMicros >= epoch.leaseEndMicros) {
+      return;
+    }
+    long clusterMicros = nowMicros + epoch.offsetMicros;
+    long uncertaintyMicros =
+        nowMicros < epoch.inheritedExpiryMicros ? epoch.inheritedUncertaintyMicros : 0;
+    clock.addSample(
+        new TimeSample(
+            clusterMicros - uncertaintyMicros - 1,
+            clusterMicros,
+            epoch.id,
+            epoch.leaseEndMicros - nowMicros,
+            wallOffsetMicros,
+            /* isCurrent= */ true),
+        nowMicros);
+  }
+}

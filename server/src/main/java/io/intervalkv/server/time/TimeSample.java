@@ -1,0 +1,45 @@
+package io.intervalkv.server.time;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+
+/**
+ * What one node knows about the cluster time at one moment.
+ *
+ * @param earliestMicros a lower bound, or 0 if the node has none
+ * @param latestMicros an upper bound, which is meaningful only if {@code leaseMicros} is positive
+ * @param epoch identifies a period in which the cluster time has made no step; 0 if the node has
+ *     had no lease since its start or its last long pause
+ * @param leaseMicros for how much longer no node's lower bound can pass this upper bound
+ * @param wallOffsetMicros the median wall clock of the metadata replicas minus the cluster time
+ * @param isCurrent false if {@code earliestMicros} may lag by the length of a restart or a pause
+ */
+record TimeSample(
+    long earliestMicros,
+    long latestMicros,
+    long epoch,
+    long leaseMicros,
+    long wallOffsetMicros,
+    boolean isCurrent)
+    implements Encodable {
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeLong(earliestMicros);
+    writer.writeLong(latestMicros);
+    writer.writeLong(epoch);
+    writer.writeVarLong(leaseMicros);
+    writer.writeLong(wallOffsetMicros);
+    writer.writeBoolean(isCurrent);
+  }
+
+  static TimeSample decode(BinaryReader reader) {
+    return new TimeSample(
+        reader.readNonNegativeLong(),
+        reader.readNonNegativeLong(),
+        reader.readLong(),
+        reader.readVarInt(),
+        reader.readLong(),
+        reader.readBoolean());
+  }
+}

@@ -1,0 +1,147 @@
+package io.intervalkv.server.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.Limits;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterClockTest {
+  private static final long ORIGIN_MICROS = 1_800_000_000_000_000L;
+  private static final long HOUR_MICROS = 3_600_000_000L;
+  private static final long EPOCH = 7;
+
+  private long elapsedMicros;
+  private long rawOffsetMicros;
+  private int driftPpm;
+  private final ClusterClock clock =
+      new ClusterClock(
+          () -> (elapsedMicros + rawOffsetMicros) * 1000 + elapsedMicros * driftPpm / 1000);
+
+  @ParameterizedTest
+  @ValueSource(ints = {-499, 0, 499})
+  void enclosesTheClusterTimeUnderAnyDelays(int newDriftPpm) {
+    driftPpm = newDriftPpm;
+    RandomGenerator random = new SplittableRandom(1);
+    for (int index = 0; index < 5000; index++) {
+      exchangeSample(
+          random.nextLong(1 << random.nextInt(16)), random.nextLong(1 << random.nextInt(16)));
+      elapsedMicros += random.nextLong(500_000);
+      assertThat(getTrueMicros()).isBetween(clock.getEarliestMicros(), clock.getLatestMicros());
+    }
+  }
+
+  @Test
+  void keepsTheBestBoundOfEachDirectionDuringStalls() {
+    exchangeSample(50, 30_000);
+    exchangeSample(30_000, 50);
+    exchangeSample(30_000, 30_000);
+
+    assertThat(clock.getUncertaintyMicros()).isBetween(100L, 250L);
+  }
+
+  @Test
+  void isNotSynchronizedWithBoundsThatAreTooFarApart() {
+    exchangeSample(Limits.MAX_TIME_UNCERTAINTY_MICROS, 100);
+
+    assertThat(clock.getLatestMicros()).isZero();
+    assertThat(clock.getVersionMicros()).isEqualTo(clock.getEarliestMicros());
+  }
+
+  @Test
+  void selectsVersionsNearTheLowerBoundAfterItsLease() {
+    exchangeSample(100, 100);
+    advanceTime(ClusterClock.LEASE_MICROS - 10_000);
+    assertThat(clock.getLatestMicros()).isPositive();
+    advanceTime(10_000);
+    assertThat(clock.getLatestMicros()).isZero();
+
+    advanceTime(HOUR_MICROS);
+    assertThat(clock.isUsable()).isTrue();
+    assertThat(clock.getEarliestMicros()).isBetween(getTrueMicros() - 2_000_000, getTrueMicros());
+    assertThat(clock.getVersionMicros() - clock.getEarliestMicros()).isBetween(200L, 210L);
+  }
+
+  @Test
+  void replacesItsUpperBoundWithAHigherOneOfALaterEpoch() {
+    exchangeSample(100, 100);
+    long latestMicros = getTrueMicros() + 5000;
+    clock.addSample(
+        new TimeSample(0, latestMicros, EPOCH + 1, ClusterClock.LEASE_MICROS, 0, true),
+        clock.getRawMicros());
+
+    assertThat(clock.getLatestMicros()).isGreaterThanOrEqualTo(latestMicros);
+  }
+
+  @Test
+  void excludesAJumpOfTheRawClockAndWaitsForASample() {
+    exchangeSample(100, 100);
+    rawOffsetMicros += 25 * HOUR_MICROS;
+
+    assertThat(clock.getEarliestMicros()).isLessThanOrEqualTo(getTrueMicros());
+    assertThat(clock.getLatestMicros()).isZero();
+    assertThat(clock.requestTime()).isFalse();
+    exchangeSample(100, 100);
+    assertThat(clock.requestTime()).isTrue();
+  }
+
+  @Test
+  void returnsToTheReferenceAfterItsRawClockHasRunFast() {
+    exchangeSample(100, 100);
+    rawOffsetMicros += 500_000;
+    exchangeSample(100, 100);
+    assertThat(clock.getLatestMicros()).isZero();
+
+    exchangeSample(100, 100);
+    assertThat(getTrueMicros()).isBetween(clock.getEarliestMicros(), clock.getLatestMicros());
+  }
+
+  @Test
+  void isNotSynchronizedWhileALoggedTimeIsAheadOfTheReference() {
+    exchangeSample(100, 100);
+    long loggedMicros = getTrueMicros() + HOUR_MICROS;
+    clock.observeLoggedTime(loggedMicros);
+    exchangeSample(100, 100);
+
+    assertThat(clock.getLatestMicros()).isZero();
+    assertThat(clock.getVersionMicros()).isGreaterThanOrEqualTo(loggedMicros);
+  }
+
+  @Test
+  void continuesFromTheLoggedTimeOnlyAfterALeaderHasWaitedInVain() {
+    clock.observeLoggedTime(ORIGIN_MICROS);
+    advanceTime(60_000_000);
+    assertThat(clock.requestTime()).isFalse();
+    advanceTime(ClusterClock.LEASE_MICROS);
+    assertThat(clock.requestTime()).isFalse();
+    advanceTime(2_000_000);
+
+    assertThat(clock.requestTime()).isTrue();
+    assertThat(clock.getLatestMicros()).isZero();
+  }
+
+  private long getTrueMicros() {
+    return ORIGIN_MICROS + elapsedMicros;
+  }
+
+  /** Reads the raw clock meanwhile, as a running node does. */
+  private void advanceTime(long micros) {
+    for (long remainingMicros = micros; remainingMicros > 0; remainingMicros -= 500_000) {
+      elapsedMicros += Math.min(remainingMicros, 500_000);
+      clock.getRawMicros();
+    }
+  }
+
+  private void exchangeSample(long queryDelayMicros, long replyDelayMicros) {
+    long queryMicros = clock.getRawMicros();
+    elapsedMicros += queryDelayMicros;
+    TimeSample sample =
+        new TimeSample(
+            getTrueMicros() - 1, getTrueMicros(), EPOCH, ClusterClock.LEASE_MICROS, 0, true);
+    elapsedMicros += replyDelayMicros;
+    clock.addSample(sample, queryMicros);
+  }
+}

@@ -1,0 +1,280 @@
+package io.intervalkv.simulation;
+
+import static io.intervalkv.simulation.ScriptedClusterFixture.VALUE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.SnapshotTransaction;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.transport.Handshake;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Nine nodes in three zones form three disjoint groups, whose wall clocks and oscillators differ.
+ * Two sessions exchange no token, and use the two groups that do not host the metadata shard.
+ */
+class ClusterTimeTest {
+  private static final long HOUR_MICROS = 3_600_000_000L;
+  private static final int NODE_COUNT = 9;
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          new Scheduler(1, new Trace(null)),
+          ClusterConfiguration.DEFAULT
+              .withSize(NODE_COUNT, 3)
+              .withLatency(Duration.ofNanos(200_000)));
+  private List<SimulatedNode> hosts = List.of();
+  private List<Key> keys = List.of();
+  private List<Database> sessions = List.of();
+  private int versionQueryCount;
+  private int trialCount;
+
+  @ParameterizedTest
+  @ValueSource(longs = {5000, -20_000, 3_000_000, -HOUR_MICROS})
+  void keepsOrderWithoutVersionQueriesUnderAnyConstantSkew(long skewMicros) {
+    startCluster(skewMicros);
+
+    runTrials(Duration.ofSeconds(5));
+
+    assertThat(versionQueryCount).isZero();
+    assertThat(listUncertaintiesMicros())
+        .hasSize(NODE_COUNT)
+        .allMatch(micros -> micros > 0 && micros < 2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysSynchronizedWhileTheReferenceFailsOver(boolean isPowerLoss) {
+    startCluster(-3_000_000);
+    for (int round = 0; round < 3; round++) {
+      SimulatedNode reference = cluster.findLeader(ClusterMap.METADATA_SHARD_ID).orElseThrow();
+      if (isPowerLoss) {
+        reference.cutPower();
+      } else {
+        reference.kill();
+      }
+      runTrials(Duration.ofSeconds(7));
+      reference.start();
+      cluster.waitUntilHealthy();
+    }
+
+    assertThat(versionQueryCount).isZero();
+  }
+
+  @Test
+  void commitsAndReportsTheDoubtWithoutTheMetadataShard() {
+    startCluster(3_000_000);
+    long commitNanos = measureCommitNanos();
+    hosts.forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(60));
+    assertThat(listUncertaintiesMicros()).hasSize(6).containsOnly(0L);
+    assertThat(measureCommitNanos()).isLessThanOrEqualTo(commitNanos + 1_000_000);
+
+    // The others restart too, and so have only the logged time.
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(node -> !hosts.contains(node)).toList();
+    long version = commitPut(sessions.getFirst(), keys.getFirst());
+    others.forEach(SimulatedNode::kill);
+    others.forEach(SimulatedNode::start);
+    assertThat(commitPut(sessions.getLast(), keys.getLast())).isGreaterThan(version);
+
+    hosts.forEach(SimulatedNode::start);
+    waitUntilSynchronized();
+    runTrials(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void asksAllShardsForSnapshotsWhileOneGroupGetsNoTime() {
+    startCluster(20_000);
+    List<Machine> group = listReplicaMachines(keys.getFirst());
+    FrameRule samples =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.purpose() == Handshake.Purpose.TIME && group.contains(frame.target()));
+    // The lower bounds of that group fall behind by more than the time of a commit.
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(60));
+
+    assertSnapshotIsFresh(keys.getFirst(), keys.getLast());
+    assertThat(versionQueryCount).isZero();
+    assertSnapshotIsFresh(keys.getLast(), keys.getFirst());
+    assertThat(versionQueryCount).isPositive();
+    assertThat(listUncertaintiesMicros()).filteredOn(micros -> micros == 0).hasSize(3);
+
+    samples.releaseFrames();
+    waitUntilSynchronized();
+    runTrials(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void followsALastingStepOfTheWallClocksWithFreshSnapshots() {
+    startCluster(0);
+    setAllClocks(HOUR_MICROS);
+    for (int trial = 0; trial < 800; trial++) {
+      assertSnapshotIsFresh(keys.get(trial % 2), keys.get(1 - trial % 2));
+      cluster.getScheduler().advanceTime(Duration.ofMillis(50));
+    }
+    long wallClockMicros = hosts.getFirst().getMachine().getWallClockMicros();
+    assertThat(commitPut(sessions.getFirst(), keys.getFirst()) - wallClockMicros)
+        .isBetween(-20_000L, 20_000L);
+
+    // The cluster time stays ahead, which neither the order nor the reported offsets show.
+    setAllClocks(0);
+    runTrials(Duration.ofSeconds(3));
+    assertThat(cluster.waitForResult(sessions.getFirst().getClusterStatusAsync()).nodes())
+        .allMatch(node -> Math.abs(node.status().loops().getFirst().clockOffsetMicros()) < 5000);
+  }
+
+  @Test
+  void keepsOrderAcrossARestartOfAllNodesWithEarlierClocks() {
+    startCluster(0);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(1900));
+    long version = commitPut(sessions.getFirst(), keys.getFirst());
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    setAllClocks(-HOUR_MICROS);
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertThat(commitPut(sessions.getLast(), keys.getLast())).isGreaterThan(version);
+    waitUntilSynchronized();
+    runTrials(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void addsNoWaitToTheReplicationRoundBetweenDistantZones() {
+    startCluster(20_000);
+    for (SimulatedNode source : cluster.getNodes()) {
+      for (SimulatedNode target : cluster.getNodes()) {
+        if (!source.getConfig().zone().equals(target.getConfig().zone())) {
+          source.getMachine().setOneWayDelayNanos(target.getMachine(), 5_000_000);
+        }
+      }
+    }
+    // The samples from before the delay become useless.
+    runTrials(Duration.ofSeconds(30));
+
+    assertThat(listUncertaintiesMicros()).allMatch(micros -> micros > 0 && micros < 12_000);
+    assertThat(IntStream.range(0, 50).mapToLong(_ -> measureCommitNanos()).average().orElseThrow())
+        .isLessThan(Duration.ofMillis(13).toNanos());
+  }
+
+  private void startCluster(long skewMicros) {
+    for (int index = 0; index < NODE_COUNT; index++) {
+      SimulatedNode node = cluster.getNodes().get(index);
+      cluster.setZone(node, "zone" + index % 3);
+      node.getMachine().setClockOffsetMicros(index / 3 * skewMicros);
+      node.getMachine().setDriftPpm(index % 2 == 0 ? 150 : -150);
+      node.start();
+    }
+    CompletableFuture<Long> _ = cluster.initializeCluster();
+    cluster.waitUntilHealthy();
+    sessions =
+        IntStream.range(0, 2)
+            .mapToObj(
+                _ -> cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT)))
+            .toList();
+    hosts = listReplicaNodes(ClusterMap.METADATA_SHARD_ID);
+    keys =
+        IntStream.rangeClosed(1, 3)
+            .filter(shardId -> listReplicaNodes(shardId).stream().noneMatch(hosts::contains))
+            .mapToObj(shardId -> ScriptedClusterFixture.findKey(sessions.getFirst(), shardId))
+            .toList();
+    assertThat(keys).hasSize(2);
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> versionQueryCount += frame.isRequest(Request.GetFreshVersion.class) ? 1 : 0);
+  }
+
+  private List<SimulatedNode> listReplicaNodes(int shardId) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.getReplicas().stream().anyMatch(status -> status.shardId() == shardId))
+        .toList();
+  }
+
+  private List<Machine> listReplicaMachines(Key key) {
+    int shardId = sessions.getFirst().getClusterMap().findShard(key.getHashPosition()).shardId();
+    return listReplicaNodes(shardId).stream().map(SimulatedNode::getMachine).toList();
+  }
+
+  private void setAllClocks(long offsetMicros) {
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(offsetMicros));
+  }
+
+  /** Returns the uncertainty that each running node reports in its status. */
+  private List<Long> listUncertaintiesMicros() {
+    return cluster.waitForResult(sessions.getFirst().getClusterStatusAsync()).nodes().stream()
+        .filter(report -> report.status() != null)
+        .map(report -> report.status().loops().getFirst().timeUncertaintyMicros())
+        .toList();
+  }
+
+  private void waitUntilSynchronized() {
+    cluster.waitUntilHealthy();
+    cluster.waitUntil(
+        "synchronized leaders",
+        () -> cluster.getNodes().stream().noneMatch(SimulatedNode::isLeadingWithTimeInDoubt));
+  }
+
+  /** Checks the order of snapshots and of commits, in both directions between the two groups. */
+  private void runTrials(Duration duration) {
+    long endNanos = cluster.getScheduler().getNowNanos() + duration.toNanos();
+    for (int trial = 0; cluster.getScheduler().getNowNanos() < endNanos; trial++) {
+      Key writtenKey = keys.get(trial % 2);
+      Key otherKey = keys.get(1 - trial % 2);
+      assertSnapshotIsFresh(writtenKey, otherKey);
+      long version = commitPut(sessions.getFirst(), writtenKey);
+      assertThat(commitPut(sessions.getLast(), otherKey)).isGreaterThan(version);
+      cluster.getScheduler().advanceTime(Duration.ofMillis(37));
+    }
+  }
+
+  private void assertSnapshotIsFresh(Key partition, Key firstKey) {
+    Key writtenKey =
+        partition.withSort(Integer.toString(++trialCount).getBytes(StandardCharsets.UTF_8));
+    commitPut(sessions.getFirst(), writtenKey);
+    SnapshotTransaction snapshot = sessions.getLast().beginSnapshotTransaction();
+    cluster.waitForResult(snapshot.getAsync(firstKey));
+    assertThat(cluster.waitForResult(snapshot.getAsync(writtenKey))).isPresent();
+  }
+
+  private long measureCommitNanos() {
+    commitPut(sessions.getFirst(), keys.getLast());
+    cluster.getScheduler().advanceTime(Duration.ofMillis(37));
+    long startNanos = cluster.getScheduler().getNowNanos();
+    commitPut(sessions.getFirst(), keys.getLast());
+    return cluster.getScheduler().getNowNanos() - startNanos;
+  }
+
+  /** Repeats an attempt whose id a step of the cluster time has made too old. */
+  private long commitPut(Database session, Key key) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      Transaction transaction = session.beginTransaction();
+      transaction.put(key, VALUE);
+      CommitResult result = cluster.waitForResult(transaction.commitAsync());
+      if (result instanceof CommitResult.Committed committed) {
+        return committed.version();
+      }
+      assertThat(attemptCount).as("attempts until %s", result).isLessThan(3);
+    }
+  }
+}
