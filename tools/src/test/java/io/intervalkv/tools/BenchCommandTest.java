@@ -54,6 +54,20 @@ class BenchCommandTest {
   }
 
   @Test
+  void verifiesRequestsWithIdempotencyKeysUnderStalls() {
+    CommandResult result =
+        runBenchmark(
+            "--shards 4 --keys 1000 --capacity 2 --rate 100 --warmup-seconds 1 --seconds 3"
+                + " --fault stalls --idempotency-keys --json");
+
+    assertThat(result.exitCode()).as(result.stderr() + result.getStdout()).isZero();
+    assertThat(result.stderr()).contains("began to stall");
+    JsonObject report = JsonParser.parseString(result.getStdout()).getAsJsonObject();
+    assertThat(report.get("idempotency_keys").getAsBoolean()).isTrue();
+    assertThat(report.get("committed_count").getAsInt()).isPositive();
+  }
+
+  @Test
   void mergesAndVerifiesBlockingSessionsOfTwoMachines() {
     try (LocalCluster cluster = LocalCluster.startTemporary(1, 4);
         Database database = Database.connect(cluster.getConnectString())) {

@@ -117,7 +117,8 @@ public final class DyingSessions {
       // Closing the session ends its pending request, which would otherwise wait for its timeout.
       connector.setDeathHandler(database::close);
       return runBookings(
-              new ReservationClient(List.of(database), parameters, keys, logOptions),
+              new ReservationClient(
+                  List.of(database), parameters, keys, logOptions, /* hasIdempotencyKeys= */ false),
               MAX_BOOKING_COUNT)
           // A separate task, because a death during Decide follows the request's result.
           .handleAsync(

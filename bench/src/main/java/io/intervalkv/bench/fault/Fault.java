@@ -37,6 +37,8 @@ public enum Fault {
   ROLLING_RESTART(null),
   /** The node count doubles, one node is lost, another is drained, and the others are restarted. */
   MEMBERSHIP(null),
+  /** Short pauses of one node in three. See {@link HostStalls}. */
+  STALLS(null),
   /** A seeded sequence of {@link NodeFault}s, one at a time. */
   RANDOM(null),
   /** Sessions die in the middle of commits, and one client process gets SIGKILL. */

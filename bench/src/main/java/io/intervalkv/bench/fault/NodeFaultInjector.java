@@ -4,6 +4,7 @@ import io.intervalkv.bench.cluster.InstrumentedCluster;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.localcluster.NodeProcess;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,12 @@ public final class NodeFaultInjector {
   }
 
   /** Returns, once the fault has ended, the number of data shards that the faulted nodes led. */
-  public int injectFault(Fault fault, long seed) throws InterruptedException {
+  public int injectFault(Fault fault, long seed) throws IOException, InterruptedException {
+    if (fault == Fault.STALLS) {
+      HostStalls.injectStalls(
+          cluster.getNodes(), timeline, new SplittableRandom(seed), eventConsumer);
+      return 0;
+    }
     if (fault == Fault.RANDOM) {
       return injectRandomFaults(new SplittableRandom(seed));
     }

@@ -73,7 +73,7 @@ public record BenchmarkSettings(
         && cluster.connectString() != null
         && PeerDriver.findDriver(cluster.connectString()).isPresent()) {
       throw new IllegalArgumentException(
-          "--sessions, --blocking and --proxy need an IntervalKV cluster");
+          "--sessions, --blocking, --proxy and --idempotency-keys need an IntervalKV cluster");
     }
     if (keysPerTransaction != ReservationParameters.RANDOM_KEY_COUNT) {
       checkRange(
@@ -144,6 +144,7 @@ public record BenchmarkSettings(
     flags.put("--sessions", Objects.toString(sessions.totalCount(), "not set"));
     flags.put("--blocking", Boolean.toString(sessions.isBlocking()));
     flags.put("--proxy", Boolean.toString(sessions.hasProxy()));
+    flags.put("--idempotency-keys", Boolean.toString(sessions.hasIdempotencyKeys()));
     flags.put("--fault", fault.toString());
     flags.put("--keys-per-transaction", Integer.toString(keysPerTransaction));
     flags.put("--reuse-data", Boolean.toString(isDataReused));

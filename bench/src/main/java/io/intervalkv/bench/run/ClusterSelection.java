@@ -76,6 +76,7 @@ public record ClusterSelection(
         LocalClusterSettings.createWithFreePorts(maxNodeCount, shardCount)
             .withNodeCounts(maxNodeCount, nodeCount)
             .withExtraServerFlags(serverFlags)
+            .withDistinctHosts(fault == Fault.STALLS)
             .withTls(hasTls);
     if (loopCount != null) {
       settings = settings.withLoopCount(loopCount);

@@ -40,6 +40,7 @@ public final class ReservationJson {
     report.addField("seconds", settings.seconds());
     report.addField("client_processes", result.clientProcessCount());
     report.addField("sessions", result.countSessions());
+    report.addField("idempotency_keys", settings.sessions().hasIdempotencyKeys());
     report.addField("blocking", settings.sessions().isBlocking());
     report.addField("proxy", settings.sessions().hasProxy());
     report.addField("client_machines", settings.machine().machineCount());

@@ -11,8 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param totalCount the sessions of all processes of all machines; null for one per process
  * @param hasProxy whether all sessions of a machine connect through one proxy process
  */
-public record SessionFlags(@Nullable Integer totalCount, boolean isBlocking, boolean hasProxy) {
-  public static final SessionFlags DEFAULT = new SessionFlags(null, false, false);
+public record SessionFlags(
+    @Nullable Integer totalCount,
+    boolean isBlocking,
+    boolean hasProxy,
+    boolean hasIdempotencyKeys) {
+  public static final SessionFlags DEFAULT = new SessionFlags(null, false, false, false);
 
   private static final long MAX_COUNT_PER_MACHINE = 10_000;
 
@@ -31,6 +35,7 @@ public record SessionFlags(@Nullable Integer totalCount, boolean isBlocking, boo
   SessionSettings computeShare(MachineSettings machine, int processIndex, int processCount) {
     return new SessionSettings(
         totalCount == null ? 1 : (machine.computeShare(totalCount) + processIndex) / processCount,
-        isBlocking);
+        isBlocking,
+        hasIdempotencyKeys);
   }
 }

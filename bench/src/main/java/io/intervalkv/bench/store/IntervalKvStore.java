@@ -16,7 +16,7 @@ public final class IntervalKvStore implements ReservationStore {
   private final String connectString;
   private final ReservationParameters parameters;
   private final List<Database> sessions;
-  private final boolean isBlocking;
+  private final SessionSettings settings;
   private final ReservationKeys keys;
   private final BulkAccess bulkAccess;
 
@@ -24,7 +24,7 @@ public final class IntervalKvStore implements ReservationStore {
       String connectString, ReservationParameters parameters, SessionSettings settings) {
     this.connectString = connectString;
     this.parameters = parameters;
-    isBlocking = settings.isBlocking();
+    this.settings = settings;
     sessions =
         Stream.generate(() -> Database.connect(connectString)).limit(settings.count()).toList();
     Database database = sessions.getFirst();
@@ -54,8 +54,10 @@ public final class IntervalKvStore implements ReservationStore {
 
   @Override
   public RequestExecutor createExecutor(ReservationClient.LogOptions logOptions) {
-    ReservationClient client = new ReservationClient(sessions, parameters, keys, logOptions);
-    return isBlocking ? client::executeBlockingRequest : client;
+    ReservationClient client =
+        new ReservationClient(
+            sessions, parameters, keys, logOptions, settings.hasIdempotencyKeys());
+    return settings.isBlocking() ? client::executeBlockingRequest : client;
   }
 
   @Override

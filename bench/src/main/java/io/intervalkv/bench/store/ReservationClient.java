@@ -13,17 +13,20 @@ import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.ReservationRecords;
 import io.intervalkv.bench.workload.ReservationRequest;
+import io.intervalkv.bench.workload.ShipmentId;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,16 +52,24 @@ public final class ReservationClient implements RequestExecutor {
     MISSING_KEY
   }
 
+  private static final ResultCodec<BodyResult> RESULT_CODEC =
+      new ResultCodec<>(
+          result -> result.name().getBytes(StandardCharsets.UTF_8),
+          bytes -> BodyResult.valueOf(new String(bytes, StandardCharsets.UTF_8)));
+
   private final List<Database> sessions;
   private final ReservationParameters parameters;
   private final ReservationKeys keys;
   private final LogOptions logOptions;
+  private final boolean hasIdempotencyKeys;
 
   public ReservationClient(
       List<Database> sessions,
       ReservationParameters parameters,
       ReservationKeys keys,
-      LogOptions logOptions) {
+      LogOptions logOptions,
+      boolean hasIdempotencyKeys) {
+    this.hasIdempotencyKeys = hasIdempotencyKeys;
     this.sessions = sessions;
     this.parameters = parameters;
     this.keys = keys;
@@ -71,7 +82,8 @@ public final class ReservationClient implements RequestExecutor {
     Execution execution = new Execution(request, observer);
     return sessions
         .get(execution.sessionIndex)
-        .runTransactionForResultAsync(TransactionOptions.DEFAULT, execution::runAttempt)
+        .runTransactionForResultAsync(
+            execution.createOptions(), RESULT_CODEC, execution::runAttempt)
         .handle(
             (result, error) ->
                 error == null ? execution.handleResult(result) : execution.handleError(error));
@@ -87,7 +99,7 @@ public final class ReservationClient implements RequestExecutor {
           try {
             return execution.handleResult(
                 session.runTransactionForResult(
-                    TransactionOptions.DEFAULT, execution::runBlockingAttempt));
+                    execution.createOptions(), RESULT_CODEC, execution::runBlockingAttempt));
           } catch (DatabaseException exception) {
             return execution.handleError(exception);
           }
@@ -128,6 +140,17 @@ public final class ReservationClient implements RequestExecutor {
       for (int position = firstReadPosition; position < readKeys.size(); position++) {
         (isReadForUpdate(position) ? updateKeys : plainKeys).add(readKeys.get(position));
       }
+    }
+
+    TransactionOptions createOptions() {
+      if (!hasIdempotencyKeys) {
+        return TransactionOptions.DEFAULT;
+      }
+      ShipmentId id = request.booking().shipmentId();
+      return TransactionOptions.DEFAULT.withIdempotencyKey(
+          request.isRelease() ? "intervalkv-bench.release" : "intervalkv-bench.book",
+          parameters.runId() + "/" + id.clientIndex() + "/" + id.sequence(),
+          ReservationRecords.encodeShipment(request.booking()));
     }
 
     CompletableFuture<BodyResult> runAttempt(Transaction transaction) {

@@ -124,11 +124,14 @@ final class ReservationCommand implements Callable<Integer> {
           "Connect the sessions of each machine through a proxy process, whose cost counts as the clients'.")
   boolean hasProxy;
 
+  @Option(names = "--idempotency-keys", description = "Give each request an idempotency key.")
+  boolean hasIdempotencyKeys;
+
   @Option(
       names = "--fault",
       paramLabel = "NAME",
       description =
-          "client-death; with a temporary cluster also kill-all, random, rolling-restart, membership, and KIND-leader or KIND-follower"
+          "client-death; with a temporary cluster also kill-all, stalls, random, rolling-restart, membership, and KIND-leader or KIND-follower"
               + " for kill, pause, partition, one-way-partition, slow-link, slow-disk and wipe-disk. Default: none.")
   String fault = Fault.NONE.toString();
 
@@ -214,7 +217,8 @@ final class ReservationCommand implements Callable<Integer> {
             : new Burst(burstRate, Objects.requireNonNullElse(burstSeconds, 5));
     MachineSettings machine = machineOptions.createSettings();
     CpuList cpus = new CpuList(clientCpus);
-    SessionFlags sessions = new SessionFlags(sessionCount, isBlocking, hasProxy);
+    SessionFlags sessions =
+        new SessionFlags(sessionCount, isBlocking, hasProxy, hasIdempotencyKeys);
     return new BenchmarkSettings(
         cluster,
         machine,
