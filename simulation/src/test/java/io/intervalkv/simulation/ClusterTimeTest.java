@@ -15,6 +15,7 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
@@ -160,6 +161,39 @@ class ClusterTimeTest {
   }
 
   @Test
+  void startsNoTimeBelowTheVersionsOfShardsThatTheNewReferenceCannotReach() {
+    startCluster(0);
+    hosts.forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(20));
+    List<Machine> isolated = listReplicaMachines(keys.getFirst());
+    List<Machine> others =
+        cluster.getNodes().stream()
+            .map(SimulatedNode::getMachine)
+            .filter(machine -> !isolated.contains(machine))
+            .toList();
+    List<Machine> secondGroup = listReplicaMachines(keys.getLast());
+    // The second group restarts too, so no reachable node remembers the time of the first.
+    List<SimulatedNode> restarted =
+        cluster.getNodes().stream()
+            .filter(node -> secondGroup.contains(node.getMachine()))
+            .toList();
+    restarted.forEach(SimulatedNode::kill);
+    Partition partition = new Partition(isolated, others, true, true);
+    cluster.getNetwork().addPartition(partition);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(20));
+    setAllClocks(-HOUR_MICROS);
+    hosts.forEach(SimulatedNode::start);
+    restarted.forEach(SimulatedNode::start);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+
+    assertThat(listUncertaintiesMicros()).hasSize(NODE_COUNT).containsOnly(0L);
+
+    cluster.getNetwork().removePartition(partition);
+    waitUntilSynchronized();
+    runTrials(Duration.ofSeconds(1));
+  }
+
+  @Test
   void addsNoWaitToTheReplicationRoundBetweenDistantZones() {
     startCluster(20_000);
     for (SimulatedNode source : cluster.getNodes()) {
@@ -174,7 +208,7 @@ class ClusterTimeTest {
 
     assertThat(listUncertaintiesMicros()).allMatch(micros -> micros > 0 && micros < 12_000);
     assertThat(IntStream.range(0, 50).mapToLong(_ -> measureCommitNanos()).average().orElseThrow())
-        .isLessThan(Duration.ofMillis(13).toNanos());
+        .isLessThan(13e6);
   }
 
   private void startCluster(long skewMicros) {

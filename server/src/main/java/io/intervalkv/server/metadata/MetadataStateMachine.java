@@ -19,24 +19,24 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of the metadata shard: the cluster map, and the ceiling of the leases of the
- * cluster time. A command is a {@link Content}, or is empty and only confirms the leader.
+ * The replicated state of the metadata shard: the cluster map, and the epoch of the last lease of
+ * the cluster time. A command is a {@link Content}, or is empty and only confirms the leader.
  */
 public final class MetadataStateMachine implements StateMachine {
   /**
    * A command or the stored header. Each absent part takes no bytes, and each map takes more than
-   * the 8 of the ceiling, so a map alone is valid too.
+   * the 8 of the time epoch, so a map alone is valid too.
    *
-   * @param ceilingMicros see {@link LeaseRecord#ceilingMicros}; 0 if it is absent
+   * @param timeEpoch see {@link LeaseRecord#epoch}; 0 if it is absent
    */
-  private record Content(@Nullable ClusterMap map, long ceilingMicros) implements Encodable {
+  private record Content(@Nullable ClusterMap map, long timeEpoch) implements Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       if (map != null) {
         map.encode(writer);
       }
-      if (ceilingMicros > 0) {
-        writer.writeLong(ceilingMicros);
+      if (timeEpoch > 0) {
+        writer.writeLong(timeEpoch);
       }
     }
 
@@ -90,9 +90,9 @@ public final class MetadataStateMachine implements StateMachine {
     Content command = Content.decode(payload);
     if (payload.length > 0) {
       adoptContent(command);
-      state.putHeader(new Content(map, leases.ceilingMicros()));
+      state.putHeader(new Content(map, leases.epoch()));
     }
-    if (command.ceilingMicros() > 0) {
+    if (command.timeEpoch() > 0) {
       if (reference != null) {
         reference.handleCommit();
       }
@@ -106,8 +106,8 @@ public final class MetadataStateMachine implements StateMachine {
       map = content.map();
       mapListener.accept(map);
     }
-    if (content.ceilingMicros() > 0) {
-      leases = LeaseRecord.createForGrant(content.ceilingMicros(), clock);
+    if (content.timeEpoch() > 0) {
+      leases = LeaseRecord.createForGrant(content.timeEpoch(), clock);
     }
   }
 
@@ -117,7 +117,9 @@ public final class MetadataStateMachine implements StateMachine {
     ClusterMap latestMap = map == null || map.getEpoch() < nodeMap.getEpoch() ? nodeMap : map;
     editor = new MapEditor(context, executor, settings, proposer, latestMap);
     ScopedEventLoop term = new ScopedEventLoop(context.getEventLoop(), "the time reference");
-    reference = new TimeReference(term, clock, hostReports, new TermLeaseLog(proposer));
+    reference =
+        new TimeReference(
+            term, clock, hostReports, context.getRequester(), new TermLeaseLog(proposer));
     reference.start();
     return new MetadataService(
         context,
@@ -147,8 +149,8 @@ public final class MetadataStateMachine implements StateMachine {
     }
 
     @Override
-    public void proposeGrant(long ceilingMicros) {
-      proposer.propose(new Content(null, ceilingMicros).encodeToBytes());
+    public void proposeGrant(long timeEpoch) {
+      proposer.propose(new Content(null, timeEpoch).encodeToBytes());
     }
   }
 

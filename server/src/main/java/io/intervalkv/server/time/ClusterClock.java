@@ -19,9 +19,6 @@ public final class ClusterClock {
   /** The longest lease. A failover of the metadata shard takes much less. */
   static final long LEASE_MICROS = TimeUnit.SECONDS.toMicros(4);
 
-  /** The rates of the cluster time and of each raw clock differ by at most 500 ppm. */
-  static final int DRIFT_DIVISOR = 2000;
-
   /** A leader waits this long for a current time, which covers the start of a reference. */
   private static final long MAX_TIME_WAIT_MICROS = LEASE_MICROS + TimeUnit.SECONDS.toMicros(2);
 
@@ -31,27 +28,12 @@ public final class ClusterClock {
   private static final long CHECKPOINT_INTERVAL_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** A bound of the cluster time at the raw time {@code rawMicros}. It is unknown if it is 0. */
-  private record Bound(long micros, long rawMicros) {
-    static final Bound UNKNOWN = new Bound(0, 0);
-
-    long extendAsLower(long nowMicros) {
-      long elapsedMicros = nowMicros - rawMicros;
-      return micros == 0 ? 0 : micros + elapsedMicros - Math.ceilDiv(elapsedMicros, DRIFT_DIVISOR);
-    }
-
-    long extendAsUpper(long nowMicros) {
-      long elapsedMicros = nowMicros - rawMicros;
-      return micros == 0 ? 0 : micros + elapsedMicros + Math.ceilDiv(elapsedMicros, DRIFT_DIVISOR);
-    }
-  }
-
   /**
    * @param upper is known, and not below {@code lower}, until the raw time {@code leaseEndMicros}
    */
-  private record Interval(Bound lower, Bound upper, long leaseEndMicros) {
-    static Interval createUnbounded(Bound lower) {
-      return new Interval(lower, Bound.UNKNOWN, Long.MIN_VALUE);
+  private record Interval(TimeBound lower, TimeBound upper, long leaseEndMicros) {
+    static Interval createUnbounded(TimeBound lower) {
+      return new Interval(lower, TimeBound.UNKNOWN, Long.MIN_VALUE);
     }
 
     long computeWidthMicros(long nowMicros) {
@@ -71,7 +53,7 @@ public final class ClusterClock {
   private final LongSupplier rawClock;
 
   // All fields except hasDemand are written under the lock of this object.
-  private volatile Interval interval = Interval.createUnbounded(Bound.UNKNOWN);
+  private volatile Interval interval = Interval.createUnbounded(TimeBound.UNKNOWN);
 
   /** A raw time that is at most {@link #CHECKPOINT_INTERVAL_MICROS} before the last query. */
   private volatile long checkpointMicros;
@@ -186,8 +168,9 @@ public final class ClusterClock {
       return;
     }
     // The addend covers the truncation of both raw times to microseconds.
-    Bound upper = new Bound(sample.latestMicros() + 1, queryMicros);
-    long leaseEndMicros = queryMicros + sample.leaseMicros() - sample.leaseMicros() / DRIFT_DIVISOR;
+    TimeBound upper = new TimeBound(sample.latestMicros() + 1, queryMicros);
+    long leaseEndMicros =
+        queryMicros + sample.leaseMicros() - sample.leaseMicros() / TimeBound.DRIFT_DIVISOR;
     if (nowMicros >= leaseEndMicros) {
       if (!interval.isLeased(nowMicros)) {
         raiseLowerBound(sample.earliestMicros(), nowMicros);
@@ -196,7 +179,7 @@ public final class ClusterClock {
       // This raw clock has run too fast, or a new reference has started below this lower bound.
       // The reference decides, but a logged time stays, and makes the reference step forward.
       if (loggedMicros <= upper.extendAsUpper(nowMicros)) {
-        interval = Interval.createUnbounded(new Bound(loggedMicros, nowMicros));
+        interval = Interval.createUnbounded(new TimeBound(loggedMicros, nowMicros));
         raiseLowerBound(sample.earliestMicros(), nowMicros);
       } else {
         interval = Interval.createUnbounded(interval.lower());
@@ -208,8 +191,8 @@ public final class ClusterClock {
     isCurrent |= sample.isCurrent();
   }
 
-  private void adoptLease(TimeSample sample, Bound upper, long leaseEndMicros, long nowMicros) {
-    Bound ownUpper = interval.upper();
+  private void adoptLease(TimeSample sample, TimeBound upper, long leaseEndMicros, long nowMicros) {
+    TimeBound ownUpper = interval.upper();
     // Samples of an earlier grant keep circulating, with an older offset and wider bounds.
     boolean isNewGrant = leaseEndMicros - MIN_GRANT_GAP_MICROS > interval.leaseEndMicros();
     if (sample.epoch() == epoch && ownUpper.micros() > 0) {
@@ -234,7 +217,7 @@ public final class ClusterClock {
   /** A lower bound above the upper bound disproves that bound, and so ends its lease. */
   private void raiseLowerBound(long micros, long nowMicros) {
     if (micros > interval.lower().extendAsLower(nowMicros)) {
-      Bound lower = new Bound(micros, nowMicros);
+      TimeBound lower = new TimeBound(micros, nowMicros);
       interval =
           micros > interval.upper().extendAsUpper(nowMicros)
               ? Interval.createUnbounded(lower)
@@ -285,7 +268,7 @@ public final class ClusterClock {
   private synchronized void advanceCheckpoint(long nowMicros) {
     if (nowMicros - checkpointMicros > LEASE_MICROS) {
       long earliestMicros = interval.lower().extendAsLower(checkpointMicros);
-      interval = Interval.createUnbounded(new Bound(earliestMicros, nowMicros));
+      interval = Interval.createUnbounded(new TimeBound(earliestMicros, nowMicros));
       epoch = 0;
       resumeMicros = nowMicros;
       isCurrent = false;

@@ -2,6 +2,7 @@ package io.intervalkv.server.time;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.routing.ShardRequester;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * shard's hosts. Each lease is a committed entry, so a later leader knows when all have expired.
  * Until then, no lower bound may pass their upper bounds. A new leader with a lease therefore
  * continues within its own interval, and nodes notice nothing. Any other start, and any forward
- * step, waits for that expiry, so every node knows beforehand that it is not synchronized.
+ * step, waits for that expiry, so every node knows beforehand that it is not synchronized. A leader
+ * without any upper bound also needs a {@link VersionSurvey}.
  */
 public final class TimeReference {
   /** The log of the metadata shard. */
@@ -26,7 +28,7 @@ public final class TimeReference {
     LeaseRecord getLeaseRecord();
 
     /** Logs a grant. Its commit is reported to {@link #handleCommit}. */
-    void proposeGrant(long ceilingMicros);
+    void proposeGrant(long epoch);
   }
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -71,10 +73,12 @@ public final class TimeReference {
   private final EventLoop loop;
   private final ClusterClock clock;
   private final HostReports reports;
+  private final ShardRequester requester;
   private final LeaseLog log;
   private final long startMicros;
   private @Nullable Epoch epoch;
   private @Nullable Grant pendingGrant;
+  private @Nullable VersionSurvey survey;
   private long tickMicros;
   private long wallOffsetMicros;
 
@@ -86,10 +90,16 @@ public final class TimeReference {
   /**
    * @param loop must cancel its timers at the end of the term
    */
-  public TimeReference(EventLoop loop, ClusterClock clock, HostReports reports, LeaseLog log) {
+  public TimeReference(
+      EventLoop loop,
+      ClusterClock clock,
+      HostReports reports,
+      ShardRequester requester,
+      LeaseLog log) {
     this.loop = loop;
     this.clock = clock;
     this.reports = reports;
+    this.requester = requester;
     this.log = log;
     this.startMicros = clock.getRawMicros();
     this.tickMicros = startMicros;
@@ -117,6 +127,7 @@ public final class TimeReference {
     if (elapsedMicros > ClusterClock.LEASE_MICROS) {
       // The raw clock may have jumped.
       epoch = null;
+      survey = null;
     }
     List<HostReports.Report> hostReports =
         reports.listRecentReports(log.getClusterMap(), nowMicros);
@@ -132,7 +143,7 @@ public final class TimeReference {
         && nowMicros + ClusterClock.LEASE_MICROS - RENEWAL_INTERVAL_MICROS
             >= epoch.leaseEndMicros) {
       pendingGrant = new Grant(epoch, nowMicros);
-      log.proposeGrant(nowMicros + epoch.offsetMicros + LeaseRecord.MAX_LEASE_MICROS);
+      log.proposeGrant(epoch.id);
     }
     publishSample();
   }
@@ -166,29 +177,40 @@ public final class TimeReference {
       wallOffsetMicros = own.wallOffsetMicros();
       return createEpoch(own.latestMicros() - nowMicros, own, expiryMicros);
     }
+    // An upper bound of the last epoch holds also after its lease, until this leader makes a step.
+    boolean hasOwnBound = own.latestMicros() > 0 && own.epoch() == leases.epoch();
+    boolean isFirstEpoch = leases.epoch() == 0;
+    long latestMicros = hasOwnBound ? own.latestMicros() : isFirstEpoch ? 1 : surveyShards();
     boolean hasAllReports =
         hostReports.size() + 1 == TimeSources.listHostIds(log.getClusterMap()).size();
     boolean isReportWaitOver = nowMicros - startMicros > REPORT_TIMEOUT_MICROS;
     boolean hasWallClock = hasAllReports || (isReportWaitOver && hasMajority(hostReports));
     // Without wall clocks, an earlier time continues, and a later step corrects it if necessary.
-    if (!hasWallClock && !(isReportWaitOver && leases.ceilingMicros() > 0)) {
+    if (latestMicros == 0
+        || (!hasWallClock && (isFirstEpoch || !isReportWaitOver))
+        || (nowMicros < expiryMicros && !haveAllNodesRestarted(own, hostReports))) {
       return null;
     }
     long wallMicros = hasWallClock ? computeMedianWallClock(hostReports, nowMicros) : 0;
-    long knownMicros =
-        Math.max(leases.ceilingMicros(), Math.max(own.earliestMicros(), own.latestMicros()));
-    if (nowMicros < expiryMicros && !haveAllNodesRestarted(own, hostReports)) {
-      return null;
+    long clusterMicros = Math.max(own.earliestMicros(), latestMicros);
+    if (isStepPending || !hasOwnBound) {
+      clusterMicros = Math.max(clusterMicros, wallMicros);
     }
-    // An expired upper bound is still close to the versions that the other nodes select.
-    boolean isContinued = own.latestMicros() > 0 && !isStepPending;
-    long clusterMicros = isContinued ? knownMicros : Math.max(knownMicros, wallMicros);
     isStepPending = false;
     wallOffsetMicros = hasWallClock ? wallMicros - clusterMicros : 0;
     return createEpoch(clusterMicros - nowMicros, own, Long.MIN_VALUE);
   }
 
+  /** Returns an upper bound of the cluster time, or 0 until all shards have answered. */
+  private long surveyShards() {
+    if (survey == null) {
+      survey = new VersionSurvey(clock, requester, log.getClusterMap());
+    }
+    return survey.pollLatestMicros(loop.getMonotonicNanos());
+  }
+
   private Epoch createEpoch(long offsetMicros, TimeSample own, long inheritedExpiryMicros) {
+    survey = null;
     return new Epoch(
         loop.getRandom().nextLong(1, Long.MAX_VALUE),
         offsetMicros,

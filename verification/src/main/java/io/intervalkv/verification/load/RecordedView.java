@@ -71,8 +71,7 @@ class RecordedView {
     Key partition = keySpace.createKey(names.getFirst()).withSort(new byte[0]);
     Iterator<List<VersionedValue>> pages = view.scanPages(partition, options);
     List<VersionedValue> rows = new ArrayList<>();
-    int pageCount = 0;
-    for (; pages.hasNext(); pageCount++) {
+    while (pages.hasNext()) {
       List<VersionedValue> page = timeCall("scan", pages::next);
       if (page.size() > pageRowCount) {
         recordAnomaly(ViolationKind.WRONG_ROWS, page.size() + " rows for limit " + pageRowCount);
