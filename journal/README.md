@@ -8,6 +8,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Who picks the version, and what happens when the picker dies](who-picks-the-version.md)
 - [Reads without leases](reads-without-leases.md)
 - [Order between sessions](real-time-order.md)
+- [One cluster time with measured bounds](cluster-time.md)
 - [Rules for scans, counters and intents](scans-counters-intents.md)
 - [Hot keys](hot-keys.md)
 - [Intents without hints](tentative-intents.md)
