@@ -39,3 +39,9 @@ The race between an early completion and the refusal that it causes needs no fre
 **Gain.** Five classes with 1,056 lines are gone, with a stack walk per call inside a callback. The effect on CPU time was not measured.
 
 **Tests.** `DerivedStageTest`, `CancellationHandleTest` and `EarlyCompletionRaceTest`.
+
+## A stage that escaped
+
+An independent test found that `call.applyToEither(completedPlainFuture, f)` and its eight relatives returned a plain future, because the JDK derives that stage from
+whichever side is complete. A later `thenCompose` then reported a `TimeoutException`, and the booking committed, in 12 of 12 cases; `678d0f45` does the same.
+`GuardedFuture` now wraps such a result. Wrapping the argument instead would leave a callback on a long-lived future for each call.

@@ -114,6 +114,30 @@ class DerivedStageTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void guardsTheStagesOfEitherMethodsIfOnlyThePlainFutureIsComplete() {
+    CompletableFuture<Boolean> call = startBooking();
+    CompletableFuture<Boolean> plain = CompletableFuture.completedFuture(true);
+    List<CompletableFuture<?>> eitherStages =
+        List.of(
+            call.applyToEither(plain, value -> value),
+            call.applyToEitherAsync(plain, value -> value),
+            call.applyToEitherAsync(plain, value -> value, Runnable::run),
+            call.acceptEither(plain, value -> {}),
+            call.acceptEitherAsync(plain, value -> {}),
+            call.acceptEitherAsync(plain, value -> {}, Runnable::run),
+            call.runAfterEither(plain, () -> {}),
+            call.runAfterEitherAsync(plain, () -> {}),
+            call.runAfterEitherAsync(plain, () -> {}, Runnable::run));
+
+    assertThat(eitherStages.get(0).getNow(null)).isEqualTo(true);
+    for (CompletableFuture<?> eitherStage : eitherStages) {
+      var stage = eitherStage.thenCompose(value -> call);
+      assertThat(stage.cancel(true)).isFalse();
+      assertThat(awaitTimeout(stage)).isInstanceOf(OutcomeUnknownException.class);
+    }
+  }
+
+  @Test
   void reportsAnUnknownOutcomeInsideABody() {
     List<CompletableFuture<Boolean>> stages = new ArrayList<>();
     var result =

@@ -7,6 +7,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,61 @@ abstract sealed class GuardedFuture<T extends @Nullable Object> extends Completa
   @Override
   public final CompletionStage<T> minimalCompletionStage() {
     return copy();
+  }
+
+  @Override
+  public final <U> CompletableFuture<U> applyToEither(CompletionStage<? extends T> other, Function<? super T, U> function) {
+    return guardStage(super.applyToEither(other, function));
+  }
+
+  @Override
+  public final <U> CompletableFuture<U> applyToEitherAsync(CompletionStage<? extends T> other, Function<? super T, U> function) {
+    return guardStage(super.applyToEitherAsync(other, function));
+  }
+
+  @Override
+  public final <U> CompletableFuture<U> applyToEitherAsync(CompletionStage<? extends T> other, Function<? super T, U> function, Executor executor) {
+    return guardStage(super.applyToEitherAsync(other, function, executor));
+  }
+
+  @Override
+  public final CompletableFuture<Void> acceptEither(CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return guardStage(super.acceptEither(other, action));
+  }
+
+  @Override
+  public final CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action) {
+    return guardStage(super.acceptEitherAsync(other, action));
+  }
+
+  @Override
+  public final CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+    return guardStage(super.acceptEitherAsync(other, action, executor));
+  }
+
+  @Override
+  public final CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
+    return guardStage(super.runAfterEither(other, action));
+  }
+
+  @Override
+  public final CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+    return guardStage(super.runAfterEitherAsync(other, action));
+  }
+
+  @Override
+  public final CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+    return guardStage(super.runAfterEitherAsync(other, action, executor));
+  }
+
+  /** The JDK derives the stage of an either-method from the other future if only that is complete. */
+  private <U> CompletableFuture<U> guardStage(CompletableFuture<U> stage) {
+    if (stage instanceof GuardedFuture) {
+      return stage;
+    }
+    DerivedStage<CompletableFuture<U>> source = new DerivedStage<>(runtime, clusterId);
+    source.setValue(stage);
+    return source.thenCompose(Function.identity());
   }
 
   @Override
