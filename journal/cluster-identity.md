@@ -40,3 +40,8 @@ node refuse `init`, which can only prevent a second cluster, and the node logs t
 - A node that loses its disk while none of its contacts has the cluster needs `--cluster-id`. So does a string with a stopped proxy or an address that never was a member.
 - A silent member no longer delays a connect. In `ClusterIdTest`, all connects end within 5 ms of simulated time with two of three members silent; they took 500 ms.
 - Two clusters that both list every configured address cannot be separated without an id.
+
+## A regression of `cluster start`
+
+An independent test found that a directory of `54dd0cf3` whose fourth node had been removed no longer started. `cluster start` asked for the id with the addresses of
+all nodes, and that release had not recorded the removed one. It now asks one running node at a time. The test's script passes; CI has no directory of that kind.

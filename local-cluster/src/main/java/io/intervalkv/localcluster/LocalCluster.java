@@ -219,19 +219,32 @@ public class LocalCluster implements AutoCloseable {
 
   /** Asks the running nodes, because an interrupted start or an earlier release stored no id. */
   private void storeClusterIdIfAbsent() {
-    if (ClusterIdFile.loadClusterId(directory) != 0) {
-      return;
+    boolean isStored =
+        Polling.waitUntil(
+            () -> {
+              checkNoNodeFailed();
+              return ClusterIdFile.loadClusterId(directory) != 0
+                  || nodes.stream()
+                      .filter(NodeProcess::isRunning)
+                      .anyMatch(this::tryStoreClusterId);
+            },
+            START_TIMEOUT);
+    if (!isStored) {
+      throw new LocalClusterException(
+          "no node in %s has reported its cluster id within %d s"
+              .formatted(directory, START_TIMEOUT.toSeconds()));
     }
-    List<NodeProcess> startedNodes = nodes.stream().filter(node -> !isJoinRequired(node)).toList();
-    waitForProbe(
-        createConnectString(startedNodes).toString(),
-        probe -> {
-          long clusterId = probe.findClusterId();
-          if (clusterId != 0) {
-            ClusterIdFile.storeClusterId(directory, clusterId);
-          }
-          return clusterId != 0;
-        });
+  }
+
+  /** Asks one node only, because a list with the address of a removed node needs the id. */
+  private boolean tryStoreClusterId(NodeProcess node) {
+    try (ReadinessProbe probe = new ReadinessProbe(createConnectString(List.of(node)).toString())) {
+      long clusterId = probe.findClusterId();
+      if (clusterId != 0) {
+        ClusterIdFile.storeClusterId(directory, clusterId);
+      }
+      return clusterId != 0;
+    }
   }
 
   /**

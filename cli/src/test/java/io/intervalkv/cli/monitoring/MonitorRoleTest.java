@@ -100,7 +100,7 @@ class MonitorRoleTest {
             attempt.put(Key.of("bin"), new byte[1]);
             return CompletableFuture.completedFuture(attemptCount.incrementAndGet());
           };
-      assertThatThrownBy(() -> monitor.runTransaction(body::apply))
+      assertThatThrownBy(() -> monitor.runTransaction(body))
           .isExactlyInstanceOf(DatabaseException.class)
           .hasMessageEndingWith(denial);
       assertThatThrownBy(monitor.runTransactionAsync(body)::join)

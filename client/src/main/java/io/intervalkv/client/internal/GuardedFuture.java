@@ -59,32 +59,38 @@ abstract sealed class GuardedFuture<T extends @Nullable Object> extends Completa
   }
 
   @Override
-  public final <U> CompletableFuture<U> applyToEither(CompletionStage<? extends T> other, Function<? super T, U> function) {
+  public final <U> CompletableFuture<U> applyToEither(
+      CompletionStage<? extends T> other, Function<? super T, U> function) {
     return guardStage(super.applyToEither(other, function));
   }
 
   @Override
-  public final <U> CompletableFuture<U> applyToEitherAsync(CompletionStage<? extends T> other, Function<? super T, U> function) {
+  public final <U> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> function) {
     return guardStage(super.applyToEitherAsync(other, function));
   }
 
   @Override
-  public final <U> CompletableFuture<U> applyToEitherAsync(CompletionStage<? extends T> other, Function<? super T, U> function, Executor executor) {
+  public final <U> CompletableFuture<U> applyToEitherAsync(
+      CompletionStage<? extends T> other, Function<? super T, U> function, Executor executor) {
     return guardStage(super.applyToEitherAsync(other, function, executor));
   }
 
   @Override
-  public final CompletableFuture<Void> acceptEither(CompletionStage<? extends T> other, Consumer<? super T> action) {
+  public final CompletableFuture<Void> acceptEither(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
     return guardStage(super.acceptEither(other, action));
   }
 
   @Override
-  public final CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action) {
+  public final CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action) {
     return guardStage(super.acceptEitherAsync(other, action));
   }
 
   @Override
-  public final CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+  public final CompletableFuture<Void> acceptEitherAsync(
+      CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
     return guardStage(super.acceptEitherAsync(other, action, executor));
   }
 
@@ -94,16 +100,20 @@ abstract sealed class GuardedFuture<T extends @Nullable Object> extends Completa
   }
 
   @Override
-  public final CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+  public final CompletableFuture<Void> runAfterEitherAsync(
+      CompletionStage<?> other, Runnable action) {
     return guardStage(super.runAfterEitherAsync(other, action));
   }
 
   @Override
-  public final CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+  public final CompletableFuture<Void> runAfterEitherAsync(
+      CompletionStage<?> other, Runnable action, Executor executor) {
     return guardStage(super.runAfterEitherAsync(other, action, executor));
   }
 
-  /** The JDK derives the stage of an either-method from the other future if only that is complete. */
+  /**
+   * The JDK derives the stage of an either-method from the other future if only that is complete.
+   */
   private <U> CompletableFuture<U> guardStage(CompletableFuture<U> stage) {
     if (stage instanceof GuardedFuture) {
       return stage;
