@@ -9,11 +9,16 @@ record TimeBound(long micros, long rawMicros) {
 
   long extendAsLower(long nowMicros) {
     long elapsedMicros = nowMicros - rawMicros;
-    return micros == 0 ? 0 : micros + elapsedMicros - Math.ceilDiv(elapsedMicros, DRIFT_DIVISOR);
+    return micros == 0 ? 0 : micros + elapsedMicros - computeDrift(elapsedMicros);
   }
 
   long extendAsUpper(long nowMicros) {
     long elapsedMicros = nowMicros - rawMicros;
-    return micros == 0 ? 0 : micros + elapsedMicros + Math.ceilDiv(elapsedMicros, DRIFT_DIVISOR);
+    return micros == 0 ? 0 : micros + elapsedMicros + computeDrift(elapsedMicros);
+  }
+
+  /** {@code elapsedMicros} is negative if another thread has set this bound after a clock read. */
+  private static long computeDrift(long elapsedMicros) {
+    return Math.ceilDiv(Math.abs(elapsedMicros), DRIFT_DIVISOR);
   }
 }

@@ -175,7 +175,10 @@ public final class TimeReference {
         Math.max(leases.expiryMicros(), clock.getResumeMicros() + LeaseRecord.MAX_LEASE_MICROS);
     if (own.leaseMicros() > 0 && !isStepPending) {
       wallOffsetMicros = own.wallOffsetMicros();
-      return createEpoch(own.latestMicros() - nowMicros, own, expiryMicros);
+      // The thread can stall between two clock reads, so each bound uses the read on its safe side.
+      long upperOffsetMicros = own.latestMicros() - nowMicros;
+      long lowerOffsetMicros = own.earliestMicros() - clock.getRawMicros();
+      return createEpoch(upperOffsetMicros, upperOffsetMicros - lowerOffsetMicros, expiryMicros);
     }
     // An upper bound of the last epoch holds also after its lease, until this leader makes a step.
     boolean hasOwnBound = own.latestMicros() > 0 && own.epoch() == leases.epoch();
@@ -198,7 +201,7 @@ public final class TimeReference {
     }
     isStepPending = false;
     wallOffsetMicros = hasWallClock ? wallMicros - clusterMicros : 0;
-    return createEpoch(clusterMicros - nowMicros, own, Long.MIN_VALUE);
+    return createEpoch(clusterMicros - nowMicros, 0, Long.MIN_VALUE);
   }
 
   /** Returns an upper bound of the cluster time, or 0 until all shards have answered. */
@@ -209,12 +212,12 @@ public final class TimeReference {
     return survey.pollLatestMicros(loop.getMonotonicNanos());
   }
 
-  private Epoch createEpoch(long offsetMicros, TimeSample own, long inheritedExpiryMicros) {
+  private Epoch createEpoch(long offsetMicros, long uncertaintyMicros, long inheritedExpiryMicros) {
     survey = null;
     return new Epoch(
         loop.getRandom().nextLong(1, Long.MAX_VALUE),
         offsetMicros,
-        tickMicros + offsetMicros - own.earliestMicros(),
+        uncertaintyMicros,
         inheritedExpiryMicros);
   }
 
