@@ -2,6 +2,7 @@ package io.intervalkv.transport;
 
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.transport.diagnostics.Trace;
 
 /**
  * A bidirectional stream of frames, confined to one event loop. It shares a socket with the other
@@ -20,6 +21,12 @@ public interface Connection {
    * need no such call.
    */
   default void flush() {}
+
+  /**
+   * Sends {@code trace} ahead of the frames of this loop iteration, or drops it. It has no effect
+   * on their timing.
+   */
+  default void sendTrace(Trace trace) {}
 
   /** Returns the bytes that were sent but that the socket has not accepted yet. */
   long getQueuedBytes();

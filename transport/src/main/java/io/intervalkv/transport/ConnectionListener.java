@@ -2,6 +2,7 @@ package io.intervalkv.transport;
 
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.transport.diagnostics.Trace;
 
 /** Receives a connection's events on its event loop, never during a call to the connection. */
 public interface ConnectionListener {
@@ -10,6 +11,9 @@ public interface ConnectionListener {
    * this method closes the connection, and the other side is told the message.
    */
   void handleFrame(BinaryReader frame);
+
+  /** Handles the argument of the other side's {@link Connection#sendTrace}. */
+  default void handleTrace(Trace trace) {}
 
   /**
    * Reports that the connection failed, was refused, or was closed by the other side.

@@ -39,6 +39,8 @@ public enum Fault {
   MEMBERSHIP(null),
   /** Short pauses of one node in three. See {@link HostStalls}. */
   STALLS(null),
+  /** The nodes of {@link #STALLS} without the stalls, as a baseline. */
+  NO_STALLS(null),
   /** A seeded sequence of {@link NodeFault}s, one at a time. */
   RANDOM(null),
   /** Sessions die in the middle of commits, and one client process gets SIGKILL. */
@@ -65,6 +67,11 @@ public enum Fault {
   /** Returns whether the fault acts on node processes, which the benchmark must then own. */
   public boolean isNodeFault() {
     return this != NONE && this != CLIENT_DEATH;
+  }
+
+  /** Returns whether each node of the temporary cluster counts as a machine of its own. */
+  public boolean needsSeparateMachines() {
+    return this == STALLS || this == NO_STALLS;
   }
 
   /** Returns whether the fault loses a disk, whose data must then exist on two other nodes. */

@@ -42,6 +42,9 @@ public final class NodeFaultInjector {
 
   /** Returns, once the fault has ended, the number of data shards that the faulted nodes led. */
   public int injectFault(Fault fault, long seed) throws IOException, InterruptedException {
+    if (fault == Fault.NO_STALLS) {
+      return 0;
+    }
     if (fault == Fault.STALLS) {
       HostStalls.injectStalls(
           cluster.getNodes(), timeline, new SplittableRandom(seed), eventConsumer);

@@ -1,9 +1,6 @@
 package io.intervalkv.bench.measurement;
 
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -11,14 +8,9 @@ import java.util.stream.IntStream;
  *
  * @param seconds one window for each second of the measured period
  * @param use that of the whole process in that period
- * @param failureCounts the number of failed requests for each cause
- * @param abortCounts the number of aborted attempts for each reason
  */
 public record ClientMeasurements(
-    List<WindowStatistics> seconds,
-    ClientResourceUse use,
-    Map<String, Long> failureCounts,
-    Map<String, Long> abortCounts) {
+    List<WindowStatistics> seconds, ClientResourceUse use, RequestDiagnostics diagnostics) {
   /** Adds the counts and the histograms of at least one process, second by second. */
   public static ClientMeasurements mergeMeasurements(List<ClientMeasurements> clients) {
     return new ClientMeasurements(
@@ -31,21 +23,12 @@ public record ClientMeasurements(
         clients.stream()
             .map(ClientMeasurements::use)
             .reduce(ClientResourceUse.NONE, ClientResourceUse::addUse),
-        sumCounts(clients, ClientMeasurements::failureCounts),
-        sumCounts(clients, ClientMeasurements::abortCounts));
+        RequestDiagnostics.mergeDiagnostics(
+            clients.stream().map(ClientMeasurements::diagnostics).toList()));
   }
 
   /** Adds the resource use of a process that runs no requests of its own. */
   public ClientMeasurements addUse(ClientResourceUse otherUse) {
-    return new ClientMeasurements(seconds, use.addUse(otherUse), failureCounts, abortCounts);
-  }
-
-  private static Map<String, Long> sumCounts(
-      List<ClientMeasurements> clients, Function<ClientMeasurements, Map<String, Long>> getter) {
-    Map<String, Long> counts = new TreeMap<>();
-    for (ClientMeasurements client : clients) {
-      getter.apply(client).forEach((cause, count) -> counts.merge(cause, count, Long::sum));
-    }
-    return counts;
+    return new ClientMeasurements(seconds, use.addUse(otherUse), diagnostics);
   }
 }

@@ -39,6 +39,7 @@ public final class ClusterMonitor implements StoreMonitor {
   private long maxUndecidedMillis;
   private long maxCollectorPauseMillis;
   private final List<Long> electionCountBySecond = new ArrayList<>();
+  private final List<Integer> leadingNodeCountBySecond = new ArrayList<>();
   private final AtomicLong nextSampleNumber = new AtomicLong();
   private long lastSampleNumber;
 
@@ -55,6 +56,15 @@ public final class ClusterMonitor implements StoreMonitor {
   @Override
   public void measureServers(Timeline timeline) throws InterruptedException {
     long startMillis = timeline.getMeasurementStartMillis();
+    // The first status requests deoptimize the request path of the nodes.
+    for (long pollMillis = timeline.startMillis();
+        pollMillis < startMillis;
+        pollMillis += POLL_INTERVAL_MILLIS) {
+      Timeline.sleepUntil(pollMillis);
+      if (System.currentTimeMillis() + STATUS_TIMEOUT.toMillis() < startMillis) {
+        countLeaders(database.getClusterStatus());
+      }
+    }
     long previousElectionCount = 0;
     for (long sampleMillis = startMillis;
         sampleMillis <= timeline.getEndMillis();
@@ -65,6 +75,8 @@ public final class ClusterMonitor implements StoreMonitor {
         long electionCount = counters.getTotal(CounterNames.ELECTIONS_WON);
         if (sampleMillis > startMillis) {
           electionCountBySecond.add(electionCount - previousElectionCount);
+          leadingNodeCountBySecond.add(
+              (int) countLeaders(status).values().stream().filter(count -> count > 0).count());
         }
         previousElectionCount = electionCount;
       }
@@ -83,7 +95,10 @@ public final class ClusterMonitor implements StoreMonitor {
    * node that is killed next would lose.
    */
   public Map<NodeAddress, Integer> countLeaders() {
-    ClusterStatus status = sampleCounters();
+    return countLeaders(sampleCounters());
+  }
+
+  private static Map<NodeAddress, Integer> countLeaders(ClusterStatus status) {
     Map<NodeAddress, Integer> leaderCounts = new LinkedHashMap<>();
     status.nodes().forEach(report -> leaderCounts.put(report.node().address(), 0));
     for (ShardHealth shard : status.getShardHealth()) {
@@ -131,7 +146,8 @@ public final class ClusterMonitor implements StoreMonitor {
         counters.getTotal(CounterNames.LOG_SYNCS),
         counters.getTotal(CounterNames.ELECTIONS_WON),
         maxUndecidedMillis,
-        List.copyOf(electionCountBySecond));
+        List.copyOf(electionCountBySecond),
+        List.copyOf(leadingNodeCountBySecond));
   }
 
   @Override

@@ -114,11 +114,15 @@ public final class PerformanceSummary {
   }
 
   public Map<String, Long> getFailureCounts() {
-    return clients.failureCounts();
+    return clients.diagnostics().failureCounts();
   }
 
   public Map<String, Long> getAbortCounts() {
-    return clients.abortCounts();
+    return clients.diagnostics().abortCounts();
+  }
+
+  public RequestDiagnostics getDiagnostics() {
+    return clients.diagnostics();
   }
 
   /** Returns one row for each second of the measured period. */

@@ -1,33 +1,38 @@
 package io.intervalkv.bench.measurement;
 
 import io.intervalkv.bench.workload.AttemptObserver;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Collects one process's measurements by second. Times are nanoseconds from the start of the
- * warm-up. Requests that were scheduled during the warm-up are ignored. Thread-safe.
+ * warm-up. Thread-safe.
+ *
+ * <p>The warm-up is recorded like the measured period, and discarded at the end. A branch between
+ * the two would deoptimize the callers in the first measured second.
  */
 public final class Recorder {
-  private final long warmupNanos;
+  private final int warmupSeconds;
+
+  /** One for each second of the warm-up and of the measured period, and one for all later times. */
   private final List<WindowStatistics> seconds;
-  private final Map<String, Long> failureCounts = new TreeMap<>();
-  private final Map<String, Long> abortCounts = new TreeMap<>();
+
+  private final List<RequestDiagnostics> diagnostics;
   private final Queue<Runnable> pendingUpdates = new ConcurrentLinkedQueue<>();
   private final ReentrantLock lock = new ReentrantLock();
   private WindowStatistics progress = new WindowStatistics();
 
   public Recorder(int warmupSeconds, int measuredSeconds) {
-    warmupNanos = TimeUnit.SECONDS.toNanos(warmupSeconds);
-    seconds = IntStream.range(0, measuredSeconds).mapToObj(_ -> new WindowStatistics()).toList();
+    this.warmupSeconds = warmupSeconds;
+    int windowCount = warmupSeconds + measuredSeconds + 1;
+    seconds = Stream.generate(WindowStatistics::new).limit(windowCount).toList();
+    diagnostics = Stream.generate(RequestDiagnostics::new).limit(windowCount).toList();
   }
 
   /** Returns the observer of the request that is scheduled at {@code arrivalNanos}. */
@@ -39,19 +44,15 @@ public final class Recorder {
       }
 
       @Override
+      public void recordCommitBudget(TransactionTrace.Budget budget) {
+        submitUpdate(() -> getDiagnostics(arrivalNanos).commitBudget().addSample(budget, 0));
+      }
+
+      @Override
       public void recordAbort(String reason) {
-        Recorder.this.recordAbort(arrivalNanos, reason);
+        submitUpdate(() -> getDiagnostics(arrivalNanos).abortCounts().merge(reason, 1L, Long::sum));
       }
     };
-  }
-
-  private void recordAbort(long arrivalNanos, String reason) {
-    submitUpdate(
-        () -> {
-          if (findWindow(arrivalNanos) != null) {
-            abortCounts.merge(reason, 1L, Long::sum);
-          }
-        });
   }
 
   /** Records the duration of one commit call, whatever its result. */
@@ -59,10 +60,7 @@ public final class Recorder {
     submitUpdate(
         () -> {
           progress.addCommitCall(durationNanos);
-          WindowStatistics window = findWindow(arrivalNanos);
-          if (window != null) {
-            window.addCommitCall(durationNanos);
-          }
+          getWindow(arrivalNanos).addCommitCall(durationNanos);
         });
   }
 
@@ -77,18 +75,12 @@ public final class Recorder {
     submitUpdate(
         () -> {
           progress.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
-          WindowStatistics endWindow = findWindow(endNanos);
-          if (endWindow != null && result.status() == RequestResult.Status.COMMITTED) {
-            endWindow.acknowledgedCount++;
+          if (result.status() == RequestResult.Status.COMMITTED) {
+            getWindow(endNanos).acknowledgedCount++;
           }
-          WindowStatistics window = findWindow(arrivalNanos);
-          if (window == null) {
-            return;
-          }
-          window.addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
-          if (!result.failureCause().isEmpty()) {
-            failureCounts.merge(result.failureCause(), 1L, Long::sum);
-          }
+          getWindow(arrivalNanos)
+              .addResult(result, submitNanos - arrivalNanos, endNanos - arrivalNanos);
+          getDiagnostics(arrivalNanos).addResult(result, endNanos - arrivalNanos);
         });
   }
 
@@ -96,11 +88,9 @@ public final class Recorder {
   public void recordWrites(long arrivalNanos, int writeCount, int hotWriteCount) {
     submitUpdate(
         () -> {
-          WindowStatistics window = findWindow(arrivalNanos);
-          if (window != null) {
-            window.writeCount += writeCount;
-            window.hotWriteCount += hotWriteCount;
-          }
+          WindowStatistics window = getWindow(arrivalNanos);
+          window.writeCount += writeCount;
+          window.hotWriteCount += hotWriteCount;
         });
   }
 
@@ -116,7 +106,13 @@ public final class Recorder {
 
   /** Must be called after the last request has ended. */
   public ClientMeasurements createMeasurements(ClientResourceUse use) {
-    return readAfterUpdates(() -> new ClientMeasurements(seconds, use, failureCounts, abortCounts));
+    int endIndex = seconds.size() - 1;
+    return readAfterUpdates(
+        () ->
+            new ClientMeasurements(
+                seconds.subList(warmupSeconds, endIndex),
+                use,
+                RequestDiagnostics.mergeDiagnostics(diagnostics.subList(warmupSeconds, endIndex))));
   }
 
   /**
@@ -150,10 +146,15 @@ public final class Recorder {
     }
   }
 
-  private @Nullable WindowStatistics findWindow(long timeNanos) {
-    long secondIndex = TimeUnit.NANOSECONDS.toSeconds(timeNanos - warmupNanos);
-    return timeNanos >= warmupNanos && secondIndex < seconds.size()
-        ? seconds.get((int) secondIndex)
-        : null;
+  private WindowStatistics getWindow(long timeNanos) {
+    return seconds.get(computeWindowIndex(timeNanos));
+  }
+
+  private RequestDiagnostics getDiagnostics(long timeNanos) {
+    return diagnostics.get(computeWindowIndex(timeNanos));
+  }
+
+  private int computeWindowIndex(long timeNanos) {
+    return Math.clamp(TimeUnit.NANOSECONDS.toSeconds(timeNanos), 0, seconds.size() - 1);
   }
 }

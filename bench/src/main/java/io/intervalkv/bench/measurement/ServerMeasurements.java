@@ -2,7 +2,11 @@ package io.intervalkv.bench.measurement;
 
 import java.util.List;
 
-/** Totals and maxima over all nodes for the measured period. */
+/**
+ * Totals and maxima over all nodes for the measured period.
+ *
+ * @param leadingNodeCountBySecond the nodes that led a data shard at the end of each second
+ */
 public record ServerMeasurements(
     long cpuMicros,
     long allocatedBytes,
@@ -11,4 +15,5 @@ public record ServerMeasurements(
     long syncCount,
     long electionCount,
     long maxUndecidedMillis,
-    List<Long> electionCountBySecond) {}
+    List<Long> electionCountBySecond,
+    List<Integer> leadingNodeCountBySecond) {}

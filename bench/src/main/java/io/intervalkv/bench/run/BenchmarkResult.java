@@ -3,6 +3,7 @@ package io.intervalkv.bench.run;
 import io.intervalkv.admin.ReplicaComparison;
 import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.fault.FaultEvent;
+import io.intervalkv.bench.measurement.ClientMachineLoad;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.ShardStalls;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientProcessCount the measured processes of all machines
  * @param unaffectedPerformance of the requests that avoid the {@link OverloadedKeys}; null if there
  *     is no such key
+ * @param clientMachines by machine index
  * @param stallBySecond the longest stall that began in each measured second
  */
 public record BenchmarkResult(
@@ -36,6 +38,7 @@ public record BenchmarkResult(
     int overloadedKeyCount,
     @Nullable PerformanceSummary unaffectedPerformance,
     List<ShardStalls.Stall> stallBySecond,
+    List<ClientMachineLoad> clientMachines,
     ServerMeasurements servers,
     FaultResult faults,
     ReplicaComparison.Result replicas,

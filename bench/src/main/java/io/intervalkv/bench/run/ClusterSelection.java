@@ -76,7 +76,7 @@ public record ClusterSelection(
         LocalClusterSettings.createWithFreePorts(maxNodeCount, shardCount)
             .withNodeCounts(maxNodeCount, nodeCount)
             .withExtraServerFlags(serverFlags)
-            .withDistinctHosts(fault == Fault.STALLS)
+            .withDistinctHosts(fault.needsSeparateMachines())
             .withTls(hasTls);
     if (loopCount != null) {
       settings = settings.withLoopCount(loopCount);

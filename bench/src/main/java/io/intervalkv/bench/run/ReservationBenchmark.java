@@ -6,6 +6,7 @@ import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.fault.FaultEvent;
 import io.intervalkv.bench.fault.NodeFaultInjector;
 import io.intervalkv.bench.machine.MachineGroup;
+import io.intervalkv.bench.measurement.ClientMachineLoad;
 import io.intervalkv.bench.measurement.ClusterMonitor;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.StoreMonitor;
@@ -120,7 +121,8 @@ public final class ReservationBenchmark {
       BackgroundTask<Integer> injection =
           new BackgroundTask<>("the fault injection", () -> injectFault(timeline, monitor));
       BackgroundTask<Boolean> polling = BackgroundTask.startStatusPolling(monitor, timeline);
-      LoadResult clients = LoadResult.mergeResults(run.collectMeasurements(timeline));
+      List<LoadResult> machines = run.collectMeasurements(timeline);
+      LoadResult clients = LoadResult.mergeResults(machines);
       // Remains if the verification cannot complete.
       progress.accept(
           " Total "
@@ -165,6 +167,7 @@ public final class ReservationBenchmark {
               ? null
               : new PerformanceSummary(List.of(clients.unaffected())),
           logs.stallBySecond(),
+          machines.stream().map(LoadResult::all).map(ClientMachineLoad::summarizeMachine).toList(),
           monitor.getMeasurements(),
           new FaultResult(faultEvents, ledShardCount, sessionDeaths),
           replicas,

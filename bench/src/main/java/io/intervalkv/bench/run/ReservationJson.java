@@ -1,10 +1,13 @@
 package io.intervalkv.bench.run;
 
 import io.intervalkv.bench.fault.FaultEvent;
+import io.intervalkv.bench.measurement.ClientMachineLoad;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.report.JsonReport;
+import io.intervalkv.bench.report.LatencyBudgetReport;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.workload.Burst;
+import java.util.List;
 import java.util.OptionalInt;
 
 /** The JSON form of a reservation run. Scripts depend on the field names. */
@@ -18,6 +21,7 @@ public final class ReservationJson {
     JsonReport report = formatter.report;
     formatter.addSettings(result);
     report.addPerformance(result.performance());
+    formatter.addDiagnostics(result);
     formatter.addOverload(result);
     report.addCost(result.performance(), result.servers());
     formatter.addVerification(result);
@@ -55,6 +59,27 @@ public final class ReservationJson {
     report.addField("client_deaths_by_step", result.faults().sessionDeaths().countsByKind());
     report.addField("round_trip_ms", settings.cluster().roundTripMillis());
     report.addField("update_mode", settings.updateMode().toString());
+  }
+
+  private void addDiagnostics(BenchmarkResult result) {
+    new LatencyBudgetReport(result.performance().getDiagnostics()).addFields(report);
+    report.addField("refusal_causes", result.performance().getDiagnostics().refusalCounts());
+    report.addField("leading_nodes_by_second", result.servers().leadingNodeCountBySecond());
+    List<ClientMachineLoad> machines = result.clientMachines();
+    report.addField(
+        "saturated_client_machine_count",
+        machines.stream().filter(ClientMachineLoad::isSaturated).count());
+    report.addField(
+        "cpu_ratio_by_machine", machines.stream().map(ClientMachineLoad::cpuRatio).toList());
+    report.addField(
+        "busiest_thread_ratio_by_machine",
+        machines.stream().map(ClientMachineLoad::busiestThreadRatio).toList());
+    report.addField(
+        "generator_delay_p99_ms_by_machine",
+        machines.stream().map(ClientMachineLoad::generatorDelayP99Millis).toList());
+    report.addField(
+        "commit_p99_ms_by_machine",
+        machines.stream().map(ClientMachineLoad::commitP99Millis).toList());
   }
 
   private void addOverload(BenchmarkResult result) {

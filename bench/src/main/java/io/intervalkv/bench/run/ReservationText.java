@@ -1,15 +1,23 @@
 package io.intervalkv.bench.run;
 
+import io.intervalkv.bench.measurement.ClientMachineLoad;
 import io.intervalkv.bench.measurement.PerformanceSummary;
 import io.intervalkv.bench.measurement.PerformanceSummary.CostPerCommit;
+import io.intervalkv.bench.report.LatencyBudgetReport;
 import io.intervalkv.bench.report.TextReport;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.workload.Burst;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 
 /** The text form of a reservation run. */
 public final class ReservationText {
+  private static final int MAX_REFUSAL_LINE_COUNT = 10;
+
   private final TextReport report = new TextReport();
 
   private ReservationText() {}
@@ -21,6 +29,7 @@ public final class ReservationText {
     report.addPerformance(result.performance());
     report.addLine(
         "Hot set", "%.1f%% of the writes", 100 * result.performance().getHotWriteRatio());
+    formatter.addDiagnostics(result);
     formatter.addOverload(result);
     formatter.addCost(result);
     report.addLine(
@@ -66,6 +75,48 @@ public final class ReservationText {
         settings.sessions().isBlocking() ? "blocking" : "asynchronous",
         settings.sessions().hasProxy() ? " through a proxy" : "");
     result.faults().events().forEach(event -> report.addLine("Fault", "%s", event));
+  }
+
+  private void addDiagnostics(BenchmarkResult result) {
+    new LatencyBudgetReport(result.performance().getDiagnostics()).addLines(report);
+    result.performance().getDiagnostics().refusalCounts().entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(MAX_REFUSAL_LINE_COUNT)
+        .forEach(entry -> report.addLine("Refused", "%,d: %s", entry.getValue(), entry.getKey()));
+    IntSummaryStatistics leaders =
+        result.servers().leadingNodeCountBySecond().stream()
+            .mapToInt(count -> count)
+            .summaryStatistics();
+    if (leaders.getCount() > 0) {
+      report.addLine(
+          "Leading nodes",
+          "%.1f on average, from %d to %d",
+          leaders.getAverage(),
+          leaders.getMin(),
+          leaders.getMax());
+    }
+    List<ClientMachineLoad> machines = result.clientMachines();
+    ClientMachineLoad busiest =
+        Collections.max(machines, Comparator.comparingDouble(ClientMachineLoad::getMaxRatio));
+    report.addLine(
+        "Client machines",
+        "%d of %d saturated; machine %d used %.0f%% of its CPUs, and its thread '%s' %.0f%% of one",
+        machines.stream().filter(ClientMachineLoad::isSaturated).count(),
+        machines.size(),
+        machines.indexOf(busiest),
+        100 * busiest.cpuRatio(),
+        busiest.busiestThreadName(),
+        100 * busiest.busiestThreadRatio());
+    if (machines.size() > 1) {
+      ClientMachineLoad slowest =
+          Collections.max(machines, Comparator.comparingDouble(ClientMachineLoad::commitP99Millis));
+      report.addLine(
+          "",
+          "machine %d had the highest commit p99, %.1f ms, with a generator delay p99 of %.1f ms",
+          machines.indexOf(slowest),
+          slowest.commitP99Millis(),
+          slowest.generatorDelayP99Millis());
+    }
   }
 
   private void addOverload(BenchmarkResult result) {

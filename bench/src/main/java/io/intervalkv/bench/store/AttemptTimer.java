@@ -1,8 +1,12 @@
 package io.intervalkv.bench.store;
 
+import io.intervalkv.bench.measurement.RequestResult;
 import io.intervalkv.bench.workload.AttemptObserver;
 import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.tooling.TracedTransaction;
 import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
 import java.util.function.Consumer;
 
 /**
@@ -11,11 +15,23 @@ import java.util.function.Consumer;
  */
 public final class AttemptTimer implements Consumer<CommitResult> {
   private final AttemptObserver observer;
+  private TransactionTrace trace = TransactionTrace.NONE;
   private boolean isCommitting;
   private long commitStartNanos;
 
   public AttemptTimer(AttemptObserver observer) {
     this.observer = observer;
+  }
+
+  /** Must be the first action of a transaction body. */
+  public void startAttempt(Transaction transaction) {
+    transaction.setResultListener(this);
+    trace = ((TracedTransaction) transaction).getTrace();
+  }
+
+  /** Returns {@code result} with the stages of its transaction, if that is sampled. */
+  RequestResult addBudget(RequestResult result) {
+    return trace.isSampled() ? result.withBudget(trace.createBudget()) : result;
   }
 
   /** Must be the last action of a transaction body with writes. */
@@ -34,6 +50,10 @@ public final class AttemptTimer implements Consumer<CommitResult> {
     if (isCommitting) {
       isCommitting = false;
       observer.recordCommitCall(System.nanoTime() - commitStartNanos);
+      TransactionTrace.Budget budget = trace.isSampled() ? trace.getLastCommit() : null;
+      if (budget != null) {
+        observer.recordCommitBudget(budget);
+      }
     }
   }
 }

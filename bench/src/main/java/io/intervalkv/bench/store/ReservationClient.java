@@ -18,6 +18,7 @@ import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.Transaction;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 
 /**
  * Runs bookings and releases with the client library's retries. Bookings are distributed
@@ -56,6 +58,9 @@ public final class ReservationClient implements RequestExecutor {
       new ResultCodec<>(
           result -> result.name().getBytes(StandardCharsets.UTF_8),
           bytes -> BodyResult.valueOf(new String(bytes, StandardCharsets.UTF_8)));
+
+  /** Matches the numbers of a refusal's message that do not identify its cause. */
+  private static final Pattern VARIABLE_NUMBER = Pattern.compile("(?<!node )\\b[0-9]+");
 
   private final List<Database> sessions;
   private final ReservationParameters parameters;
@@ -169,7 +174,7 @@ public final class ReservationClient implements RequestExecutor {
     }
 
     private void beginAttempt(Transaction transaction) {
-      transaction.setResultListener(timer);
+      timer.startAttempt(transaction);
       attemptCount++;
       reads = List.of();
       transactionId = "";
@@ -281,6 +286,18 @@ public final class ReservationClient implements RequestExecutor {
     }
 
     RequestResult handleResult(TransactionResult<BodyResult> result) {
+      return timer.addBudget(convertResult(result));
+    }
+
+    RequestResult handleError(Throwable error) {
+      RequestResult result = timer.addBudget(convertError(error));
+      return error instanceof DatabaseOverloadedException
+          ? result.withRefusalCause(
+              VARIABLE_NUMBER.matcher(String.valueOf(error.getMessage())).replaceAll("N"))
+          : result;
+    }
+
+    private RequestResult convertResult(TransactionResult<BodyResult> result) {
       return switch (result.value()) {
         case WRITTEN -> {
           logRequest(Outcome.COMMITTED, result.commitVersion().orElseThrow());
@@ -297,7 +314,7 @@ public final class ReservationClient implements RequestExecutor {
       };
     }
 
-    RequestResult handleError(Throwable error) {
+    private RequestResult convertError(Throwable error) {
       String cause = error.getClass().getSimpleName();
       if (error instanceof OutcomeUnknownException unknown) {
         transactionId = unknown.getTransactionId().toString();

@@ -37,7 +37,7 @@ public final class TimedTransactions {
             transaction -> {
               attemptCount.incrementAndGet();
               AttemptTimer timer = new AttemptTimer(observer);
-              transaction.setResultListener(timer);
+              timer.startAttempt(transaction);
               return body.apply(transaction, timer);
             })
         .handle((_, error) -> convertResult(error, attemptCount.get(), unknownIdConsumer));

@@ -12,7 +12,9 @@ import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.metrics.NodeSnapshot;
+import io.intervalkv.server.metrics.SampledLatencies;
 import io.intervalkv.server.metrics.TransactionMetrics;
+import io.intervalkv.transport.diagnostics.Stage;
 import io.intervalkv.transport.tls.TlsDirectory;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -101,6 +103,7 @@ final class NodeCollector {
       addContention(metrics, map, snapshot.status(), canNameKeys);
       addLoops(metrics, map, snapshot.status().loops());
       addTransactions(metrics, snapshot.metrics());
+      addLatencyBudget(metrics, snapshot.metrics());
       addResources(metrics, snapshot.status());
       addDamage(metrics, snapshot.status());
       addRestoreLocks(metrics, snapshot.status());
@@ -264,6 +267,32 @@ final class NodeCollector {
         source.prepares);
     metrics.addHistogram(
         "undecided_duration_seconds", "Time from a vote to its decision.", source.decisions);
+  }
+
+  private static void addLatencyBudget(MetricList metrics, TransactionMetrics source) {
+    Map<Labels, SampledLatencies.Group> groups =
+        Map.of(
+            Labels.of("span", "commit", "latency", "fast"), source.sampledCommits.fast,
+            Labels.of("span", "commit", "latency", "slow"), source.sampledCommits.slow,
+            Labels.of("span", "transaction", "latency", "fast"), source.sampledTransactions.fast,
+            Labels.of("span", "transaction", "latency", "slow"), source.sampledTransactions.slow);
+    Map<Labels, Long> sampleCounts = new HashMap<>();
+    Map<Labels, Double> stageSeconds = new HashMap<>();
+    groups.forEach(
+        (labels, group) -> {
+          sampleCounts.put(labels, group.getSampleCount());
+          for (Stage stage : Stage.values()) {
+            stageSeconds.put(
+                labels.add("stage", EnumNames.formatName(stage)),
+                group.getDurations().getNanos(stage) / 1e9);
+          }
+        });
+    metrics.addCounters(
+        "latency_samples",
+        "Sampled transactions whose last vote came from the node.",
+        sampleCounts);
+    metrics.addCounters(
+        "latency_stage_seconds", "Time that those samples spent in each stage.", stageSeconds);
   }
 
   private static void addResources(MetricList metrics, NodeStatus status) {

@@ -9,6 +9,7 @@ import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.client.tooling.TracedTransaction;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
@@ -16,6 +17,8 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.transport.diagnostics.Stage;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One attempt of a transaction. Public methods may be called on any thread. */
-final class Attempt implements Transaction {
+final class Attempt implements Transaction, TracedTransaction {
   private static final Logger LOGGER = LoggerFactory.getLogger(Attempt.class);
 
   static final String EXPIRY_DETAIL =
@@ -83,8 +86,15 @@ final class Attempt implements Transaction {
             startVersion,
             attemptNumber,
             expiryNanos,
-            context.getOptions());
+            context.getOptions(),
+            context.trace);
     this.gate = runnerGate != null ? runnerGate : new CommitGate(this::handleCancellation);
+    context.trace.startStage(Stage.APPLICATION);
+  }
+
+  @Override
+  public TransactionTrace getTrace() {
+    return context.trace;
   }
 
   @Override
@@ -183,6 +193,7 @@ final class Attempt implements Transaction {
   }
 
   private void startCall(PendingCall<?> call, long deadlineNanos, Runnable start) {
+    context.trace.startStage(Stage.SESSION_QUEUE);
     if (!context.hasRunner()) {
       CallGroup.addCall(context.getOptions(), call.result, gate);
     }
@@ -315,6 +326,7 @@ final class Attempt implements Transaction {
 
   /** Passes {@code result} to the listener, and returns it. Must be called on the loop. */
   CommitResult reportResult(CommitResult result) {
+    context.trace.finishAttempt(result instanceof CommitResult.Committed);
     intents.recordResult(result, /* isBodyComplete= */ reader.getFailure() == null);
     Consumer<CommitResult> listener = resultListener;
     try {
@@ -346,6 +358,7 @@ final class Attempt implements Transaction {
     if (!accesses.trySeal()) {
       throw AccessSet.createSealedException();
     }
+    context.trace.startCommit();
   }
 
   private CompletableFuture<CommitResult> submitCommit() {
@@ -455,6 +468,7 @@ final class Attempt implements Transaction {
     } else if (admission.tryAdmitCommit(accesses)) {
       CommitReservation.runAfterReservation(this, admission, deadlineNanos, commit::commitAccesses);
     } else {
+      context.trace.startStage(Stage.ADMISSION);
       admission.deferAttempt(
           deadlineNanos,
           () -> admitCommit(deadlineNanos, resultHandler),

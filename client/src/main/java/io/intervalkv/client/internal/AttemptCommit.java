@@ -66,6 +66,7 @@ final class AttemptCommit {
             attempt.getOrCreateId(),
             attempt.context.getOptions().tag(),
             attempt.intents,
+            attempt.context.trace,
             deadlineNanos,
             this::confirmResult)
         .sendPrepares(

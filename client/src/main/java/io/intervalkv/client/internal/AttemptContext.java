@@ -4,6 +4,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class AttemptContext {
   private static final int PROTECTED_CONFLICT_COUNT = 2;
 
+  final TransactionTrace trace;
   private final Session session;
   private final long startNanos;
   private final long timeoutNanos;
@@ -40,6 +42,7 @@ final class AttemptContext {
   AttemptContext(Session session, TransactionOptions options, boolean hasRunner) {
     this.session = session;
     this.startNanos = session.getLoop().getMonotonicNanos();
+    this.trace = TransactionTrace.sampleTransaction(session.getLoop(), startNanos);
     this.timeoutNanos = session.getTimeoutNanos(options);
     this.tokenVersion = session.adoptToken(options);
     this.hasRunner = hasRunner;

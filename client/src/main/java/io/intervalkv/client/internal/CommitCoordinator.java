@@ -15,6 +15,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.message.ScanAccess;
 import io.intervalkv.transport.diagnostics.Phase;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class CommitCoordinator {
   private final TransactionId id;
   private final TransactionTag tag;
   private final IntentSet intents;
+  private final TransactionTrace trace;
   private final long deadlineNanos;
   private final Consumer<CommitResult> resultHandler;
   private int[] shardIds = new int[0];
@@ -60,12 +62,14 @@ final class CommitCoordinator {
       TransactionId id,
       TransactionTag tag,
       IntentSet intents,
+      TransactionTrace trace,
       long deadlineNanos,
       Consumer<CommitResult> resultHandler) {
     this.session = session;
     this.id = id;
     this.tag = tag;
     this.intents = intents;
+    this.trace = trace;
     this.deadlineNanos = deadlineNanos;
     this.resultHandler = resultHandler;
   }
@@ -288,6 +292,11 @@ final class CommitCoordinator {
       recordVoteWait();
       completeCommit(
           new CommitResult.Unknown(id, "shard " + shardId + " did not vote: " + lastError));
+    }
+
+    @Override
+    public TransactionTrace getTrace() {
+      return trace;
     }
 
     /** Called when this participant ends the commit call, which has therefore waited for it. */

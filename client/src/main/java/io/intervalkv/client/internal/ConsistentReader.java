@@ -12,6 +12,8 @@ import io.intervalkv.protocol.message.IntentClaim.ReadMode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.diagnostics.Stage;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ final class ConsistentReader {
   private final IntentSet intents;
 
   private final Admission admission;
+  private final TransactionTrace trace;
 
   private final int attemptNumber;
   private final long expiryNanos;
@@ -68,7 +71,9 @@ final class ConsistentReader {
       long startVersion,
       int attemptNumber,
       long expiryNanos,
-      TransactionOptions options) {
+      TransactionOptions options,
+      TransactionTrace trace) {
+    this.trace = trace;
     this.session = session;
     this.intents = intents;
     this.admission = admission;
@@ -243,6 +248,7 @@ final class ConsistentReader {
   }
 
   private void deferReads() {
+    trace.startStage(Stage.ADMISSION);
     admission.deferAttempt(scope.deadlineNanos, this::advanceCalls, this::failReader);
   }
 
@@ -451,6 +457,11 @@ final class ConsistentReader {
           session
               .getRouter()
               .sendRequest(shardId, request, admission.getPriority(), deadlineNanos, handler));
+    }
+
+    @Override
+    TransactionTrace getTrace() {
+      return trace;
     }
 
     @Override

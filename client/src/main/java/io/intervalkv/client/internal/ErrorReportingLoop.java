@@ -9,6 +9,7 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.diagnostics.Trace;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -62,6 +63,11 @@ record ErrorReportingLoop(EventLoop loop, Connector connector, Consumer<Throwabl
           @Override
           public void handleFrame(BinaryReader frame) {
             runTask(() -> listener.handleFrame(frame));
+          }
+
+          @Override
+          public void handleTrace(Trace trace) {
+            runTask(() -> listener.handleTrace(trace));
           }
 
           @Override

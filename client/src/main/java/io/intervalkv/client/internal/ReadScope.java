@@ -6,6 +6,7 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.diagnostics.Phase;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ abstract class ReadScope {
 
   /** Sees each reply before its read handles it. */
   void observeReply(Reply reply) {}
+
+  TransactionTrace getTrace() {
+    return TransactionTrace.NONE;
+  }
 
   void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
     session.getRouter().sendRequest(shardId, request, deadlineNanos, handler);
@@ -111,6 +116,11 @@ abstract class ReadScope {
       } else {
         scope.routeRequest(shardId, request, this);
       }
+    }
+
+    @Override
+    public TransactionTrace getTrace() {
+      return scope.getTrace();
     }
 
     private void finishRequest() {

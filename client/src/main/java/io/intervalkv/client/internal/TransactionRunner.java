@@ -89,6 +89,7 @@ final class TransactionRunner<T extends @Nullable Object> {
       Consumer<DatabaseOverloadedException> refusalHandler = result::completeExceptionally;
       try {
         T value = body.apply(attempt);
+        context.trace.startCommit();
         completionTask = () -> commitAttempt(attempt, value, retry);
       } catch (Throwable error) {
         completionTask = () -> handleBodyError(attempt, error, retry);
@@ -149,6 +150,7 @@ final class TransactionRunner<T extends @Nullable Object> {
                   if (error != null) {
                     handleBodyError(attempt, error, retry);
                   } else {
+                    context.trace.startCommit();
                     commitAttempt(attempt, value, retry);
                   }
                 }));

@@ -49,7 +49,8 @@ public final class ProcessMonitor implements StoreMonitor {
 
   @Override
   public ServerMeasurements getMeasurements() {
-    return new ServerMeasurements(cpuMicros, 0, 0, 0, 0, 0, 0, Collections.nCopies(seconds, 0L));
+    return new ServerMeasurements(
+        cpuMicros, 0, 0, 0, 0, 0, 0, Collections.nCopies(seconds, 0L), List.of());
   }
 
   @Override

@@ -14,6 +14,9 @@ public final class TransactionMetrics {
   /** From a vote to its decision. */
   public final LatencyHistogram decisions = new LatencyHistogram();
 
+  public final SampledLatencies sampledCommits = new SampledLatencies(/* slowMillis= */ 50);
+  public final SampledLatencies sampledTransactions = new SampledLatencies(/* slowMillis= */ 100);
+
   private final long[] rejectionCounts = new long[AbortReason.values().length];
   private long commitCount;
   private long abortCount;
@@ -35,6 +38,8 @@ public final class TransactionMetrics {
     reads.addHistogram(other.reads);
     prepares.addHistogram(other.prepares);
     decisions.addHistogram(other.decisions);
+    sampledCommits.addLatencies(other.sampledCommits);
+    sampledTransactions.addLatencies(other.sampledTransactions);
     for (int index = 0; index < rejectionCounts.length; index++) {
       rejectionCounts[index] += other.rejectionCounts[index];
     }

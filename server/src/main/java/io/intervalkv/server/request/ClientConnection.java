@@ -15,7 +15,11 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.diagnostics.Stage;
+import io.intervalkv.transport.diagnostics.Trace;
+import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,10 +34,17 @@ final class ClientConnection implements ConnectionListener {
   /** With this many, the other side is not reading, and the connection is closed. */
   private static final long MAX_QUEUED_BYTES = 128L << 20;
 
+  /** Bounds the traces whose request is not timed, or never arrives. */
+  private static final int MAX_TRACE_COUNT = 64;
+
   private final RequestDispatcher dispatcher;
   private final Connection connection;
   private final long connectionId;
   private final ReplyEncoder replyEncoder = new ReplyEncoder();
+
+  /** The traces that wait for their requests, by request id; null if there are none. */
+  private @Nullable SequencedMap<Long, Trace> traces;
+
   private int pendingReplyCount;
   private boolean isClosed;
 
@@ -66,6 +77,41 @@ final class ClientConnection implements ConnectionListener {
     } else {
       denyRequest(request, requiredRole, role);
     }
+  }
+
+  @Override
+  public void handleTrace(Trace trace) {
+    if (trace.getSpan() == Trace.Span.REQUEST) {
+      trace.recordArrival(Stage.NODE_QUEUE, getMonotonicNanos());
+      if (traces == null) {
+        traces = new LinkedHashMap<>();
+      }
+      traces.put(trace.getRequestId(), trace);
+      if (traces.size() > MAX_TRACE_COUNT) {
+        traces.pollFirstEntry();
+      }
+    } else if (connection.getOrigin().role().includesRole(AccessRole.CLIENT)) {
+      dispatcher.timer.recordReport(trace);
+    }
+  }
+
+  /** Returns null if no trace has preceded the request. */
+  @Nullable TracedRequest takeTrace(long requestId) {
+    if (traces == null) {
+      return null;
+    }
+    Trace trace = traces.remove(requestId);
+    if (traces.isEmpty()) {
+      traces = null;
+    }
+    return trace == null
+        ? null
+        : new TracedRequest(
+            trace, this::getMonotonicNanos, dispatcher.timer.getProposalListeners());
+  }
+
+  void sendTrace(Trace trace) {
+    connection.sendTrace(trace);
   }
 
   @Override

@@ -76,7 +76,7 @@ public final class RequestDispatcher {
   final AdmissionController admission;
   final LargeTransfers transfers;
   final BlockedRequests blockedRequests;
-  private final RequestTimer timer;
+  final RequestTimer timer;
   private @Nullable Host host;
   private long lastConnectionId;
   private int unansweredCount;

@@ -108,7 +108,11 @@ final class RequestScheduler {
       announcer.accept(batch.get(index));
     }
     for (int index = 0; index < batch.size(); index++) {
-      server.accept(batch.get(index));
+      InboundRequest request = batch.get(index);
+      if (request instanceof TimedRequest timed && timed.traced != null) {
+        timed.traced.endPhase(Phase.QUEUE);
+      }
+      server.accept(request);
     }
     batch.clear();
   }

@@ -8,8 +8,10 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.metrics.LatencyHistogram;
 import io.intervalkv.server.metrics.LoopDiagnostics;
+import io.intervalkv.server.metrics.ProposalListeners;
 import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.diagnostics.SlowLog;
+import io.intervalkv.transport.diagnostics.Trace;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,10 @@ final class RequestTimer {
 
   void recordReply(TimedRequest request, Encodable reply, long nowNanos) {
 
+    if (request.traced != null) {
+      request.getConnection().sendTrace(request.traced.finishTrace(findLastPhase(request, reply)));
+      request.traced = null;
+    }
     long durationNanos = nowNanos - request.arrivalNanos;
     // Immediate refusals and redirects would lower the percentiles during an incident.
     boolean isSlow = diagnostics.slowLog().isSlow(durationNanos);
@@ -34,6 +40,18 @@ final class RequestTimer {
     if (isSlow) {
       logRequest(request, reply, durationNanos);
     }
+  }
+
+  /** Records the stages of a commit or a transaction that a session has finished. */
+  void recordReport(Trace report) {
+    (report.getSpan() == Trace.Span.COMMIT
+            ? diagnostics.metrics().sampledCommits
+            : diagnostics.metrics().sampledTransactions)
+        .addSample(report.getDurations());
+  }
+
+  ProposalListeners getProposalListeners() {
+    return diagnostics.proposals();
   }
 
   /** Returns null for a request that is not timed. */

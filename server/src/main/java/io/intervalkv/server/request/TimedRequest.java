@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class TimedRequest extends InboundRequest {
   final LatencyHistogram histogram;
   final long arrivalNanos;
+  @Nullable TracedRequest traced;
   Phase longestPhase = Phase.QUEUE;
   int longestPhaseMicros = -1;
   @Nullable Blocker longestBlocker;
@@ -30,16 +31,24 @@ final class TimedRequest extends InboundRequest {
     super(frame, frameBytes, countedBytes, connection);
     this.histogram = histogram;
     this.arrivalNanos = arrivalNanos;
+    this.traced = connection.takeTrace(frame.requestId());
   }
 
   @Override
   InboundRequest createSuccessor() {
-    return new TimedRequest(
-        getFrame(), getFrameBytes(), countedBytes, getConnection(), histogram, arrivalNanos);
+    TimedRequest successor =
+        new TimedRequest(
+            getFrame(), getFrameBytes(), countedBytes, getConnection(), histogram, arrivalNanos);
+    successor.traced = traced;
+    traced = null;
+    return successor;
   }
 
   @Override
   public void endPhase(Phase phase, @Nullable Blocker blocker) {
+    if (traced != null) {
+      traced.endPhase(phase);
+    }
     long elapsedNanos = getConnection().getMonotonicNanos() - arrivalNanos;
     int elapsedMicros = Math.clamp(elapsedNanos / 1000, 0, Integer.MAX_VALUE);
     if (elapsedMicros - phaseStartMicros > longestPhaseMicros) {

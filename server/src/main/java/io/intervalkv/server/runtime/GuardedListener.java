@@ -2,6 +2,7 @@ package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.diagnostics.Trace;
 
 /**
  * Drops a connection's events once the node is stopping. Socket input does not pass through the
@@ -20,6 +21,13 @@ final class GuardedListener implements ConnectionListener {
   public void handleFrame(BinaryReader frame) {
     if (guard.admitTask()) {
       delegate.handleFrame(frame);
+    }
+  }
+
+  @Override
+  public void handleTrace(Trace trace) {
+    if (guard.admitTask()) {
+      delegate.handleTrace(trace);
     }
   }
 

@@ -131,7 +131,7 @@ final class ReservationCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "NAME",
       description =
-          "client-death; with a temporary cluster also kill-all, stalls, random, rolling-restart, membership, and KIND-leader or KIND-follower"
+          "client-death; with a temporary cluster also kill-all, stalls, no-stalls, random, rolling-restart, membership, and KIND-leader or KIND-follower"
               + " for kill, pause, partition, one-way-partition, slow-link, slow-disk and wipe-disk. Default: none.")
   String fault = Fault.NONE.toString();
 

@@ -24,7 +24,9 @@ final class ChunkFormat {
     /** Has the count of further {@link #DATA} bytes that the other side may send. */
     CREDIT,
     /** Has a {@link CloseReason}. The accepting side answers it, which shows that it is alive. */
-    CLOSE
+    CLOSE,
+    /** Has a {@link TraceChunk}. It needs no credit, because a congested socket drops it. */
+    TRACE
   }
 
   record CloseReason(String text, boolean isRefused) implements Encodable {

@@ -203,6 +203,9 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
       int connectionId = frame.readInt();
       int offset = frame.getPosition();
       int length = frame.getRemainingBytes();
+      if (type == ChunkFormat.Type.TRACE) {
+        TraceChunk.recordRead(input.getArray(), offset, length);
+      }
       ChunkHandoff.Route route = routeChunk(type, connectionId, frame);
       if (route != null) {
         loop.handoff.addChunk(route, type, input.getArray(), offset, length, isUrgent);

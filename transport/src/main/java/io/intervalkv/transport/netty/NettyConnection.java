@@ -10,6 +10,9 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.diagnostics.Trace;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -50,6 +53,10 @@ final class NettyConnection
   private @Nullable FrameDecoder decoder;
 
   private @Nullable ConnectionListener listener;
+
+  /** The encoded traces of this iteration, which must share the write of their frames. */
+  private @Nullable List<byte[]> traces;
+
   private long sendCreditBytes;
   private int receiveCreditBytes;
   private boolean isClosed;
@@ -108,6 +115,17 @@ final class NettyConnection
   }
 
   @Override
+  public void sendTrace(Trace trace) {
+    if (!isClosed) {
+      if (traces == null) {
+        traces = new ArrayList<>();
+      }
+      traces.add(TraceChunk.encodeBody(trace));
+      requestFlush();
+    }
+  }
+
+  @Override
   public void flush() {
     source.recordChunk(/* isUrgentChunk= */ true);
   }
@@ -145,6 +163,12 @@ final class NettyConnection
         case DATA -> {
           receiveData(body, offset, length);
           updatePendingReply();
+        }
+        case TRACE -> {
+          Trace trace = TraceChunk.decodeBody(new BinaryReader(body, offset, length));
+          if (listener != null) {
+            listener.handleTrace(trace);
+          }
         }
         case CREDIT -> sendCreditBytes += new BinaryReader(body, offset, length).readVarInt();
         case CLOSE -> {
@@ -232,6 +256,7 @@ final class NettyConnection
     isFlushRequested = false;
     try {
       if (!isClosed) {
+        appendTraces();
         appendQueuedBytes();
         grantCredit();
       }
@@ -240,6 +265,14 @@ final class NettyConnection
       failWithInternalError(error);
     }
     updatePendingReply();
+  }
+
+  /** Causes no write: a trace without a frame waits for the next one. */
+  private void appendTraces() {
+    if (traces != null) {
+      traces.forEach(body -> output.appendTrace(connectionId, body));
+      traces = null;
+    }
   }
 
   private void appendQueuedBytes() {

@@ -56,6 +56,10 @@ final class SocketOutput {
   private final NettyEventLoop owner;
   private final ReplyBarrier barrier = new ReplyBarrier();
   private final List<NettyConnection> blockedConnections = new ArrayList<>();
+
+  /** The offsets in {@link #pending} of the trace bodies that have no write time yet. */
+  private final List<Integer> traceOffsets = new ArrayList<>();
+
   private @Nullable DuplexChannel channel;
   private @Nullable FileDescriptor descriptor;
   private @Nullable ByteBuf pending;
@@ -133,6 +137,21 @@ final class SocketOutput {
     }
   }
 
+  /** Appends a {@link TraceChunk}, unless the socket is congested. */
+  synchronized void appendTrace(int connectionId, byte[] body) {
+    if (!isClosed && getQueuedBytes() < BULK_LIMIT_BYTES) {
+      ByteBuf buffer = getPendingBuffer(body.length);
+      ChunkFormat.writeChunk(buffer, ChunkFormat.Type.TRACE, connectionId, body, 0, body.length);
+      traceOffsets.add(buffer.writerIndex() - body.length);
+    }
+  }
+
+  private void recordTraceWrites(ByteBuf buffer) {
+    while (!traceOffsets.isEmpty()) {
+      TraceChunk.recordWrite(buffer, traceOffsets.remove(traceOffsets.size() - 1));
+    }
+  }
+
   /** Writes {@code frame} in a task of the owner. */
   void writeControlFrame(ByteBuf frame) {
     synchronized (this) {
@@ -187,6 +206,7 @@ final class SocketOutput {
         isPipelineWriteScheduled = true;
         return true;
       }
+      recordTraceWrites(bytes);
       pending = null;
     }
     boolean isWritten = tryWriteDirectly(target, bytes, caller);
@@ -197,6 +217,7 @@ final class SocketOutput {
         return false;
       }
       if (pending != null) {
+        recordTraceWrites(pending);
         bytes.writeBytes(pending);
         pending.release();
       }
@@ -249,6 +270,7 @@ final class SocketOutput {
         return;
       }
       finishDelay();
+      recordTraceWrites(bytes);
       pending = null;
       addPipelineBytes(bytes.readableBytes());
     }

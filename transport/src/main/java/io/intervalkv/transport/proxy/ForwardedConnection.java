@@ -5,10 +5,13 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.diagnostics.Stage;
+import io.intervalkv.transport.diagnostics.Trace;
 import io.intervalkv.transport.routing.MemberLocator;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * node recovers a dead session's transactions at once, and the session repeats its own requests.
  */
 final class ForwardedConnection implements ConnectionListener, MemberLocator.AddressHandler {
+  private final EventLoop loop;
   private final Connection session;
   private final Handshake handshake;
   private final Connector connector;
@@ -39,6 +43,7 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
   private long forwardedBytes;
 
   ForwardedConnection(
+      EventLoop loop,
       Connection session,
       Handshake handshake,
       Connector connector,
@@ -46,6 +51,7 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
       ForwardingBacklog backlog,
       SessionTable sessions,
       ProxyLoad load) {
+    this.loop = loop;
     this.session = session;
     this.handshake = handshake;
     this.connector = connector;
@@ -82,6 +88,18 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
     }
 
     forwardFrame(frame::transferRemainingBytes, node);
+  }
+
+  @Override
+  public void handleTrace(Trace trace) {
+    if (node != null) {
+      forwardTrace(trace, Stage.PROXY_PASS, node);
+    }
+  }
+
+  private void forwardTrace(Trace trace, Stage stage, Connection target) {
+    trace.recordArrival(stage, loop.getMonotonicNanos());
+    target.sendTrace(trace.withSendStage(stage));
   }
 
   @Override
@@ -129,6 +147,11 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
       if (!mayWait) {
         session.flush();
       }
+    }
+
+    @Override
+    public void handleTrace(Trace trace) {
+      forwardTrace(trace, Stage.PROXY_REPLY, session);
     }
 
     @Override

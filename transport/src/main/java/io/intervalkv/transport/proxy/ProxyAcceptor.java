@@ -12,6 +12,7 @@ import io.intervalkv.transport.routing.MemberLocator;
 
 /** Gives each connection of a session, on one loop of a proxy, a connection to its target node. */
 public final class ProxyAcceptor implements Acceptor {
+  private final EventLoop loop;
   private final Connector connector;
   private final MemberLocator locator;
   private final ForwardingBacklog backlog;
@@ -19,6 +20,7 @@ public final class ProxyAcceptor implements Acceptor {
   private final ProxyLoad load;
 
   public ProxyAcceptor(EventLoop loop, Connector connector, MemberLocator locator) {
+    this.loop = loop;
     this.connector = connector;
     this.locator = locator;
     this.backlog = new ForwardingBacklog(loop);
@@ -48,7 +50,7 @@ public final class ProxyAcceptor implements Acceptor {
             connection.getOrigin());
     ForwardedConnection forwarded =
         new ForwardedConnection(
-            connection, forwardedHandshake, connector, locator, backlog, sessions, load);
+            loop, connection, forwardedHandshake, connector, locator, backlog, sessions, load);
     locator.locateEndpoint(handshake.targetEndpoint(), forwarded);
     return forwarded;
   }

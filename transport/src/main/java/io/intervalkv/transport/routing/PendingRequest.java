@@ -1,12 +1,16 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.protocol.runtime.IntrusiveList;
+import io.intervalkv.transport.diagnostics.Stage;
+import io.intervalkv.transport.diagnostics.Trace;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,10 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   long deadlineNanos;
   final ShardRequester.ReplyHandler handler;
   final long sizeBytes;
+  private final boolean isTraced;
+
+  /** The last trace that a node has returned. */
+  @Nullable Trace replyTrace;
 
   /** The end of the backoff after {@code QUEUE_FULL} or {@code LOG_BACKLOG}. */
   long earliestSendNanos;
@@ -74,6 +82,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
     this.assertedOrigin = assertedOrigin;
     this.deadlineNanos = deadlineNanos;
     this.handler = handler;
+    this.isTraced = handler.getTrace().isSampled();
     this.sizeBytes = estimateSizeBytes(request);
   }
 
@@ -89,6 +98,34 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
     return request instanceof Request.Read read && read.claim() != null
         ? TimeUnit.MICROSECONDS.toNanos(read.claim().maxWaitMicros())
         : 0;
+  }
+
+  /** Must be called in the loop iteration that sends a copy on {@code channel}. */
+  void traceCopy(RequestChannel channel, long nowNanos) {
+    if (isTraced) {
+      Trace trace = new Trace(requestId, startNanos);
+      trace.endStage(Stage.LEADER_SEARCH, nowNanos);
+      channel.sendTrace(trace);
+    }
+  }
+
+  /** Reports the final reply to the trace of the transaction. */
+  void traceReply(RequestChannel source, long nowNanos) {
+    if (!isTraced) {
+      return;
+    }
+    if (replyTrace != null) {
+      replyTrace.endStage(Stage.SESSION_QUEUE, nowNanos);
+    }
+    handler
+        .getTrace()
+        .addRequest(
+            new TransactionTrace.Request(
+                startNanos,
+                Endpoints.getNodeId(source.getEndpoint()),
+                replyTrace == null ? null : replyTrace.getDurations(),
+                source::sendTrace),
+            nowNanos);
   }
 
   @Nullable Copy findCopy(RequestChannel channel) {

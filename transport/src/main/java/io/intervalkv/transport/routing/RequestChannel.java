@@ -10,6 +10,7 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.diagnostics.Trace;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ final class RequestChannel {
     void handleReply(RequestChannel channel, ReplyFrame frame);
 
     void handleClose(RequestChannel channel);
+
+    /** Handles the trace of a reply that follows. */
+    default void handleTrace(Trace trace) {}
   }
 
   private final EventLoop loop;
@@ -132,6 +136,12 @@ final class RequestChannel {
     return true;
   }
 
+  void sendTrace(Trace trace) {
+    if (connection != null) {
+      connection.sendTrace(trace);
+    }
+  }
+
   /** Closes the current connection. A later request opens another one. */
   void close() {
     if (connection != null) {
@@ -180,6 +190,11 @@ final class RequestChannel {
         discardConnection();
         listener.handleClose(RequestChannel.this);
       }
+    }
+
+    @Override
+    public void handleTrace(Trace trace) {
+      listener.handleTrace(trace);
     }
 
     @Override

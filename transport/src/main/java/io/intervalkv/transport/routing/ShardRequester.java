@@ -3,6 +3,7 @@ package io.intervalkv.transport.routing;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
 
 /** Delivers requests to shard leaders. Confined to one event loop. */
 public interface ShardRequester {
@@ -16,6 +17,11 @@ public interface ShardRequester {
 
     /** Reports that the deadline passed. The request may or may not have been served. */
     void handleTimeout(String lastError);
+
+    /** Returns the trace of the transaction that waits for the request. */
+    default TransactionTrace getTrace() {
+      return TransactionTrace.NONE;
+    }
   }
 
   /**

@@ -526,6 +526,7 @@ final class ShardRoute {
         nowNanos)) {
       return nowNanos;
     }
+    request.traceCopy(target, nowNanos);
     if (closeCount != target.getCloseCount()) {
       nextScanNanos = nowNanos; // The channel replaced a silent connection, with all its copies.
     }

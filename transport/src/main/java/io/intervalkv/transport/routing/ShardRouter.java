@@ -13,6 +13,8 @@ import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.transport.Connector;
+import io.intervalkv.transport.diagnostics.Stage;
+import io.intervalkv.transport.diagnostics.Trace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -494,11 +496,21 @@ public final class ShardRouter implements ShardRequester {
       requests.removeRequest(request);
       request.route.completeRequest(request, channel, !(reply instanceof Reply.Failure), nowNanos);
       sweepTimer.scheduleSweep(request.route, nowNanos);
+      request.traceReply(channel, nowNanos);
       request.handler.handleReply(reply);
       if (requests.isEmpty()) {
         sweepTimer.cancel();
       } else {
         sweepTimer.recordReply(nowNanos);
+      }
+    }
+
+    @Override
+    public void handleTrace(Trace trace) {
+      PendingRequest request = requests.findRequest(trace.getRequestId());
+      if (request != null) {
+        trace.recordArrival(Stage.SESSION_QUEUE, loop.getMonotonicNanos());
+        request.replyTrace = trace;
       }
     }
 

@@ -109,6 +109,7 @@ class ForwardedConnectionTest {
     ConnectionListener nodeListener;
     final ForwardedConnection forwarded =
         new ForwardedConnection(
+            loop,
             session,
             new Handshake(Handshake.Purpose.REQUESTS, 1, 0, 0),
             (address, handshake, listener) -> {

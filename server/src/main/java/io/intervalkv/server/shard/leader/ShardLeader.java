@@ -83,7 +83,13 @@ final class ShardLeader implements LeaderService {
 
     log =
         new CommandLog(
-            context.getProposalScheduler(), proposer, store, stateMachine.getLastCommandIndex());
+            context.getProposalScheduler(),
+            payload -> {
+              context.getDiagnostics().proposals().reportProposal();
+              return proposer.propose(payload);
+            },
+            store,
+            stateMachine.getLastCommandIndex());
     this.bounds = new VersionBounds(context, log, settings, stateMachine);
     AttemptTable attempts = new AttemptTable(context, store, stateMachine, log, bounds, settings);
     RangeTable ranges = new RangeTable(eventLoop, attempts, log.getInheritedBatch(), maxVersion);
