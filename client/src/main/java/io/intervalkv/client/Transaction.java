@@ -99,8 +99,8 @@ public interface Transaction extends ReadView {
 
   /**
    * Sets a listener for metrics, which receives this attempt's commit result or the abort of one of
-   * its reads. It runs on the event loop before any retry, and must not block. An exception from it
-   * is logged.
+   * its reads. It runs on the event loop before any retry, and must not block. The thread of any
+   * blocking call may be running that loop, one at a time. An exception from it is logged.
    */
   void setResultListener(Consumer<CommitResult> listener);
 

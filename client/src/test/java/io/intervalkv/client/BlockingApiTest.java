@@ -109,14 +109,17 @@ class BlockingApiTest {
   @Test
   void runsTheListenerOfABlockingCommitOnTheLoop() {
     try (Database database = Database.connect(address.toString())) {
-      BlockingQueue<Thread> threads = new LinkedBlockingQueue<>();
+      BlockingQueue<Throwable> refusals = new LinkedBlockingQueue<>();
       for (int index = 0; index < 200; index++) {
         Transaction transaction = database.beginTransaction();
-        transaction.setResultListener(result -> threads.add(Thread.currentThread()));
+        transaction.setResultListener(
+            result -> refusals.add(catchThrowable(database::getClusterStatus)));
         assertThat(transaction.commit()).isInstanceOf(CommitResult.NoWrites.class);
       }
 
-      assertThat(threads).hasSize(200).doesNotContain(Thread.currentThread());
+      assertThat(refusals)
+          .hasSize(200)
+          .allSatisfy(refusal -> assertThat(refusal).hasMessageContaining("event loop"));
     }
   }
 

@@ -109,8 +109,7 @@ final class Attempt implements Transaction, TracedTransaction {
 
   @Override
   public List<VersionedValue> getAllVersionedForUpdate(List<Key> updateKeys, List<Key> plainKeys) {
-    session.checkBlockingAllowed();
-    return session.awaitCall(submitRead(updateKeys, plainKeys));
+    return session.awaitCall(() -> submitRead(updateKeys, plainKeys));
   }
 
   @Override
@@ -130,22 +129,22 @@ final class Attempt implements Transaction, TracedTransaction {
   @Override
   public ScanPage scan(ScanQuery query) {
     session.checkBlockingAllowed();
-    return Futures.awaitResult(submitScan(query));
+    return session.awaitCall(() -> submitScan(query), context.hasRunner() ? null : gate);
   }
 
   @Override
   public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
-    return submitScan(query);
+    return wrapRead(submitScan(query));
   }
 
   private CompletableFuture<ScanPage> submitScan(ScanQuery query) {
     ScanCall call = accesses.createScan(query);
     if (query.range().isEmpty()) {
-      return wrapRead(session.submitValue(new ScanPage(List.of(), Optional.empty())));
+      return session.submitValue(new ScanPage(List.of(), Optional.empty()));
     }
     long deadlineNanos = context.getDeadlineNanos();
     startCall(call, deadlineNanos, () -> reader.startScan(call, deadlineNanos));
-    return wrapRead(call.result);
+    return call.result;
   }
 
   /** The body of a runner cannot commit, so it may stop waiting for a read and continue. */
@@ -344,13 +343,14 @@ final class Attempt implements Transaction, TracedTransaction {
   public CommitResult commit() {
     session.checkBlockingAllowed();
     sealForCommit();
-    return gate.runCall(() -> Futures.awaitResult(submitCommit()));
+    return gate.runCall(() -> session.awaitCall(this::submitCommit, gate));
   }
 
   @Override
   public CompletableFuture<CommitResult> commitAsync() {
     sealForCommit();
-    return gate.runCall(this::submitCommit);
+    return gate.runCall(
+        () -> ClientFuture.wrapCancellable(session, submitCommit(), gate, outcome -> outcome));
   }
 
   private void sealForCommit() {
@@ -375,7 +375,7 @@ final class Attempt implements Transaction, TracedTransaction {
                   result.complete(reportResult(outcome));
                 }),
         refusal -> result.complete(AttemptCommit.convertFailure(refusal)));
-    return ClientFuture.wrapCancellable(session, result, gate, outcome -> outcome);
+    return result;
   }
 
   @Override

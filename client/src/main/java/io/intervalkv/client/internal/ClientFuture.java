@@ -5,6 +5,7 @@ import io.intervalkv.client.TransactionId;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,7 @@ public final class ClientFuture<T extends @Nullable Object> extends GuardedFutur
       Session session, CompletableFuture<T> source, @Nullable CommitGate gate) {
     ClientFuture<T> future =
         createWatchedFuture(session.getFutureRuntime(), session.getClusterId(), gate, false);
-    source.handle(future::publishResult);
-    return future;
+    return future.copyResult(source, value -> value);
   }
 
   /** Wraps the final result of a call that {@code gate} can cancel. */
@@ -68,7 +68,8 @@ public final class ClientFuture<T extends @Nullable Object> extends GuardedFutur
   static <T> CompletableFuture<T> wrapResource(
       FutureRuntime runtime, long clusterId, CompletableFuture<T> source, Consumer<T> closer) {
     ClientFuture<T> future = createWatchedFuture(runtime, clusterId, null, false);
-    source.whenComplete(
+    future.observeSource(
+        source,
         (resource, error) -> {
           if (!future.publishResult(resource, error) && error == null) {
             closer.accept(resource);
@@ -112,17 +113,30 @@ public final class ClientFuture<T extends @Nullable Object> extends GuardedFutur
 
   private <S extends @Nullable Object> CompletableFuture<T> copyResult(
       CompletableFuture<S> source, Function<S, T> converter) {
-    source.handle(
+    observeSource(
+        source,
         (value, error) -> {
           try {
-            return error == null
-                ? publishResult(converter.apply(value), null)
-                : publishError(error);
+            if (error == null) {
+              publishResult(converter.apply(value), null);
+            } else {
+              publishError(error);
+            }
           } catch (Throwable conversionError) {
-            return publishError(conversionError);
+            publishError(conversionError);
           }
         });
     return this;
+  }
+
+  /** The observer runs the application's callbacks, which no blocking caller must run. */
+  private <S extends @Nullable Object> void observeSource(
+      CompletableFuture<S> source, BiConsumer<S, @Nullable Throwable> observer) {
+    source.handle(
+        (value, error) -> {
+          runtime.callbackExecutor().execute(() -> observer.accept(value, error));
+          return null;
+        });
   }
 
   private boolean publishResult(T value, @Nullable Throwable error) {

@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
 /** Creates sessions. Only this class and {@link LoopWatchdog} know about threads and sockets. */
 public final class DatabaseFactory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseFactory.class);
-  private static final long WAKEUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private DatabaseFactory() {}
 
@@ -32,9 +31,8 @@ public final class DatabaseFactory {
             connectString.overrideTlsDirectory(options.tlsDirectory()).tlsDirectory());
     CompletableFuture<Database> database = new CompletableFuture<>();
     NettyEventLoop loop =
-        new NettyEventLoop(
-            "intervalkv-client", true, tls, error -> handleFatalError(database, error));
-    loop.execute(() -> scheduleWakeup(loop));
+        NettyEventLoop.startSessionLoop(
+            "intervalkv-client", tls, error -> handleFatalError(database, error));
     loop.execute(() -> loop.setAdministrative(options.isAdministrative()));
     loop.execute(
         () ->
@@ -54,25 +52,17 @@ public final class DatabaseFactory {
     }
   }
 
-  /**
-   * A caller whose stack overflows inside {@link EventLoop#execute} can mark the loop as awake
-   * without waking it. No later task would wake an idle loop then, but this timer does.
-   */
-  private static void scheduleWakeup(EventLoop loop) {
-    loop.schedule(WAKEUP_INTERVAL_NANOS, () -> scheduleWakeup(loop));
-  }
-
-  /** Must be called on {@code loop}. */
   private static LoopAccess createWatchedAccess(NettyEventLoop loop) {
     return new LoopAccess(
-        /* allowsBlockingCalls= */ true,
+        loop.getSessionLoop()::runUntilComplete,
         loop.getRole(),
         createCounterSource(loop),
         loop::close,
         new FutureRuntime(
             loop::isLoopThread,
             DatabaseFactory::startTimer,
-            LoopWatchdog.watchLoop(loop)::addCall));
+            LoopWatchdog.watchLoop(loop.getSessionLoop())::addCall,
+            loop.getSessionLoop()::runInBackground));
   }
 
   public static CompletableFuture<Database> connectOnLoop(
@@ -88,10 +78,11 @@ public final class DatabaseFactory {
         new FutureRuntime(
             () -> Thread.currentThread().equals(loopThread),
             DatabaseFactory::startTimer,
-            (result, gate) -> {});
+            (result, gate) -> {},
+            Runnable::run);
     LoopAccess access =
         new LoopAccess(
-            /* allowsBlockingCalls= */ false,
+            /* blockingRunner= */ null,
             connector.getRole(),
             createCounterSource(connector),
             () -> {},
@@ -161,8 +152,8 @@ public final class DatabaseFactory {
   }
 
   private static void handleFatalError(CompletableFuture<Database> database, Throwable error) {
-    LOGGER.error("Closing the IntervalKV session after a fatal error", error);
     closeAfterError(database, error);
+    LOGGER.error("Closing the IntervalKV session after a fatal error", error);
   }
 
   private static void closeAfterError(CompletableFuture<Database> database, Throwable error) {

@@ -1,6 +1,7 @@
 package io.intervalkv.client.internal;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  *     it is completed earlier
  * @param callListener gets each result that an application can wait for, with the gate of its
  *     transaction; it may fail that result on another thread while the loop is blocked
+ * @param callbackExecutor runs asynchronous bodies and callbacks at once, except on the thread of a
+ *     blocking caller that is running the loop
  */
 record FutureRuntime(
     BooleanSupplier isLoopThread,
     LongFunction<CompletableFuture<Boolean>> timerFactory,
-    BiConsumer<CompletableFuture<?>, @Nullable CommitGate> callListener) {}
+    BiConsumer<CompletableFuture<?>, @Nullable CommitGate> callListener,
+    Executor callbackExecutor) {}

@@ -1,12 +1,13 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.netty.SessionIoLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
@@ -31,7 +32,7 @@ final class LoopWatchdog {
   /** What a sample of a runnable thread counts, because that thread may only lack a core. */
   private static final long RUNNABLE_SAMPLE_MILLIS = SAMPLE_INTERVAL_MILLIS / 10;
 
-  /** An idle loop is runnable too, so only a probe task reveals a busy wait. */
+  /** A busy loop is runnable too, so only a probe task reveals a busy wait. */
   private static final int SAMPLES_PER_PROBE = 8;
 
   /** How long the loop gets to resume before more calls fail. */
@@ -48,8 +49,7 @@ final class LoopWatchdog {
 
   private record Call(CompletableFuture<?> result, @Nullable CommitGate gate, boolean isFromLoop) {}
 
-  private final EventLoop loop;
-  private final Thread loopThread = Thread.currentThread();
+  private final SessionIoLoop loop;
 
   /** Guards {@link #calls} and {@link #sweepSize}. */
   private final PollingLock callLock = new PollingLock();
@@ -63,12 +63,12 @@ final class LoopWatchdog {
   /** Not null from the detection of a blocked loop until the loop has run the probe task. */
   private volatile @Nullable IllegalStateException failure;
 
-  private LoopWatchdog(EventLoop loop) {
+  private LoopWatchdog(SessionIoLoop loop) {
     this.loop = loop;
   }
 
-  /** Must be called on the thread of {@code loop}. The watchdog ends with that thread. */
-  static LoopWatchdog watchLoop(EventLoop loop) {
+  /** The watchdog ends with {@code loop}. */
+  static LoopWatchdog watchLoop(SessionIoLoop loop) {
     LoopWatchdog watchdog = new LoopWatchdog(loop);
     synchronized (WATCHDOGS) {
       if (WATCHDOGS.isEmpty()) {
@@ -86,7 +86,7 @@ final class LoopWatchdog {
           if (calls.size() >= sweepSize) {
             removeCompletedCalls();
           }
-          calls.add(new Call(result, gate, Thread.currentThread().equals(loopThread)));
+          calls.add(new Call(result, gate, loop.inEventLoop()));
         });
   }
 
@@ -107,13 +107,15 @@ final class LoopWatchdog {
     while (true) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MILLIS));
       synchronized (WATCHDOGS) {
-        WATCHDOGS.removeIf(watchdog -> !watchdog.loopThread.isAlive());
+        WATCHDOGS.removeIf(watchdog -> watchdog.loop.isTerminated());
         if (WATCHDOGS.isEmpty()) {
           return;
         }
       }
       try {
         WATCHDOGS.forEach(LoopWatchdog::sampleLoop);
+      } catch (RejectedExecutionException exception) {
+        // A loop has just terminated.
       } catch (RuntimeException | OutOfMemoryError error) {
         LOGGER.error("The watchdog could not sample the client's event loops", error);
       }
@@ -121,11 +123,15 @@ final class LoopWatchdog {
   }
 
   private synchronized void sampleLoop() {
+    Thread loopThread = loop.getRunningThread();
+    if (loopThread == null || loop.isShutdown()) {
+      return;
+    }
     boolean isWaiting = loopThread.getState() != Thread.State.RUNNABLE;
     if (isProbePending) {
       blockedMillis += isWaiting ? SAMPLE_INTERVAL_MILLIS : RUNNABLE_SAMPLE_MILLIS;
       if (blockedMillis >= LOOP_CALL_FAILURE_MILLIS) {
-        handleBlockedLoop();
+        handleBlockedLoop(loopThread);
       }
     } else if (isWaiting || ++sampleCount % SAMPLES_PER_PROBE == 0) {
       if (!listOpenCalls().isEmpty()) {
@@ -144,8 +150,8 @@ final class LoopWatchdog {
     failure = null;
   }
 
-  private void handleBlockedLoop() {
-    IllegalStateException error = createFailure(loopThread.getStackTrace(), isLoopParked());
+  private void handleBlockedLoop(Thread loopThread) {
+    IllegalStateException error = createFailure(loopThread.getStackTrace(), isParked(loopThread));
     if (error == null) {
       return;
     }
@@ -182,7 +188,7 @@ final class LoopWatchdog {
     }
   }
 
-  private boolean isLoopParked() {
+  private static boolean isParked(Thread loopThread) {
     Thread.State state = loopThread.getState();
     return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
   }

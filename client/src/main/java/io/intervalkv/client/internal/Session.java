@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the transactions of one session share, and the access to their event loop. */
@@ -98,6 +99,33 @@ final class Session {
   /** Lets {@code result}, which is not a {@link ClientFuture}, fail while the loop is blocked. */
   void watchCall(CompletableFuture<?> result, @Nullable CommitGate gate) {
     getFutureRuntime().callListener().accept(result, gate);
+  }
+
+  /** Starts a call that cannot lead to a commit, and waits for its internal result. */
+  <T extends @Nullable Object> T awaitCall(Supplier<CompletableFuture<T>> submission) {
+    checkBlockingAllowed();
+    return awaitCall(submission, null);
+  }
+
+  /** Starts a call, whose failure by the watchdog also ends the transaction of {@code gate}. */
+  <T extends @Nullable Object> T awaitCall(
+      Supplier<CompletableFuture<T>> submission, @Nullable CommitGate gate) {
+    return awaitResult(
+        () -> {
+          CompletableFuture<T> result = submission.get();
+          watchCall(result, gate);
+          return result;
+        });
+  }
+
+  /** Calls {@code submission}, and runs the loop on this thread, if possible, until its result. */
+  @SuppressWarnings("unchecked") // The runner returns the future of the submission.
+  <T extends @Nullable Object> T awaitResult(Supplier<CompletableFuture<T>> submission) {
+    LoopAccess.BlockingRunner runner = access.blockingRunner();
+    return Futures.awaitResult(
+        runner == null
+            ? submission.get()
+            : (CompletableFuture<T>) runner.runUntilComplete(submission::get));
   }
 
   /** Waits for the internal result of a call that cannot lead to a commit. */
@@ -312,7 +340,7 @@ final class Session {
 
   /** Must precede the operation of a blocking method, so that a refused call has no effect. */
   void checkBlockingAllowed() {
-    if (!access.allowsBlockingCalls() || isLoopThread()) {
+    if (access.blockingRunner() == null || isLoopThread()) {
       throw new IllegalStateException(
           "a blocking call on the client's event loop would deadlock; use the Async form");
     }

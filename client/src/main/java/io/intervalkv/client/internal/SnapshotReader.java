@@ -88,18 +88,17 @@ final class SnapshotReader implements SnapshotTransaction {
 
   @Override
   public List<VersionedValue> getAllVersioned(List<Key> keys) {
-    session.checkBlockingAllowed();
-    return Futures.awaitResult(submitRead(keys));
+    return session.awaitCall(() -> submitRead(keys));
   }
 
   @Override
   public CompletableFuture<List<VersionedValue>> getAllVersionedAsync(List<Key> keys) {
-    return submitRead(keys);
+    return ClientFuture.wrapCall(session, submitRead(keys));
   }
 
   private CompletableFuture<List<VersionedValue>> submitRead(List<Key> keys) {
     if (keys.isEmpty()) {
-      return ClientFuture.wrapCall(session, session.submitValue(List.of()));
+      return session.submitValue(List.of());
     }
     List<Key> copiedKeys = List.copyOf(keys);
     return submitCall(
@@ -117,19 +116,17 @@ final class SnapshotReader implements SnapshotTransaction {
 
   @Override
   public ScanPage scan(ScanQuery query) {
-    session.checkBlockingAllowed();
-    return Futures.awaitResult(submitScan(query));
+    return session.awaitCall(() -> submitScan(query));
   }
 
   @Override
   public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
-    return submitScan(query);
+    return ClientFuture.wrapCall(session, submitScan(query));
   }
 
   private CompletableFuture<ScanPage> submitScan(ScanQuery query) {
     if (query.range().isEmpty()) {
-      return ClientFuture.wrapCall(
-          session, session.submitValue(new ScanPage(List.of(), Optional.empty())));
+      return session.submitValue(new ScanPage(List.of(), Optional.empty()));
     }
     return submitCall(
         List.of(query.range().partition()),
@@ -269,7 +266,7 @@ final class SnapshotReader implements SnapshotTransaction {
           waitingCalls.add(() -> resolveStartVersion(deadlineNanos, start));
           startWaitingCalls();
         });
-    return ClientFuture.wrapCall(session, result);
+    return result;
   }
 
   /** Passes the lowest version that the snapshot can have to {@code handler}. */

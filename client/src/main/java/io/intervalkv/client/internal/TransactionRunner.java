@@ -95,10 +95,21 @@ final class TransactionRunner<T extends @Nullable Object> {
         completionTask = () -> handleBodyError(attempt, error, retry);
         refusalHandler = refusal -> result.completeExceptionally(Futures.unwrapError(error));
       }
-      attempt.submitOperation(result, completionTask, refusalHandler);
-      Futures.awaitCompletion(attemptEnd);
+      awaitAttemptEnd(attempt, completionTask, refusalHandler, attemptEnd);
     }
     return result;
+  }
+
+  private void awaitAttemptEnd(
+      Attempt attempt,
+      Runnable completionTask,
+      Consumer<DatabaseOverloadedException> refusalHandler,
+      CompletableFuture<Boolean> attemptEnd) {
+    session.awaitResult(
+        () -> {
+          attempt.submitOperation(result, completionTask, refusalHandler);
+          return attemptEnd;
+        });
   }
 
   CompletableFuture<TransactionResult<T>> runAsync(
@@ -126,6 +137,10 @@ final class TransactionRunner<T extends @Nullable Object> {
   }
 
   private void startAttempt(Function<? super Attempt, CompletionStage<T>> body) {
+    session.getFutureRuntime().callbackExecutor().execute(() -> runAsyncBody(body));
+  }
+
+  private void runAsyncBody(Function<? super Attempt, CompletionStage<T>> body) {
     if (!checkRunning()) {
       return;
     }

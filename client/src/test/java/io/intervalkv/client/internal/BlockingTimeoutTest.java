@@ -14,6 +14,7 @@ import io.intervalkv.transport.routing.ShardRouter;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -80,14 +81,15 @@ class BlockingTimeoutTest {
     Thread loopThread = Thread.currentThread();
     LoopAccess access =
         new LoopAccess(
-            /* allowsBlockingCalls= */ true,
+            Supplier::get,
             cluster.getRole(),
             () -> new NetworkCounters(0, 0),
             () -> {},
             new FutureRuntime(
                 () -> Thread.currentThread().equals(loopThread),
                 delayNanos -> new CompletableFuture<>(),
-                (result, gate) -> {}));
+                (result, gate) -> {},
+                Runnable::run));
     CompletableFuture<ShardRouter> router = new CompletableFuture<>();
     ShardRouter.connect(
         cluster.loop,

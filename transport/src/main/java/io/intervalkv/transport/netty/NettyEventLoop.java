@@ -9,7 +9,8 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.tls.TlsDirectory;
-import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.Future;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -27,13 +28,15 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread that runs tasks, timers and socket I/O. Each iteration handles socket input, then due
- * timers, then tasks, and then passes the connections' frames to the {@link WriteScheduler}.
+ * Runs tasks, timers and socket I/O, on one thread or on a {@link SessionIoLoop}. Each iteration
+ * handles socket input, then due timers, then tasks, and then passes the connections' frames to the
+ * {@link WriteScheduler}.
  *
  * <p>The clocks, the counters, {@link #execute} and {@link #close} may be used on any thread.
  */
@@ -43,6 +46,17 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - 1;
   public static final long CLOSE_TIMEOUT_SECONDS = 10;
+
+  /** The queues of a Netty loop. Times are those of its ticker. */
+  interface TaskSource {
+    long getTimeNanos();
+
+    @Nullable Runnable pollDueTimer(long nowNanos);
+
+    int countTasks();
+
+    @Nullable Runnable pollNextTask();
+  }
 
   private final Consumer<Throwable> fatalErrorHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -58,8 +72,9 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   final WriteScheduler writeScheduler;
   final BufferPool bufferPool = new BufferPool(this);
   final @Nullable TlsHandshaker tlsHandshaker;
-  private final IoLoop ioLoop;
-  private @Nullable IterationPacer pacer;
+  private final IoEventLoop ioLoop;
+  private IntSupplier pendingRequestCount = () -> 0;
+  private final IterationPacer pacer = new IterationPacer(() -> pendingRequestCount.getAsInt());
   private long pauseEndNanos;
   private boolean isAdministrative;
   private boolean isClosing;
@@ -94,12 +109,41 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       boolean isDaemon,
       @Nullable TlsDirectory tls,
       Consumer<Throwable> fatalErrorHandler) {
-    this.tlsHandshaker = tls == null ? null : new TlsHandshaker(threadName + "-tls", tls);
+    this(group, threadName, tls, fatalErrorHandler, loop -> loop.new IoLoop(threadName, isDaemon));
+  }
+
+  private NettyEventLoop(
+      LoopGroup group,
+      String threadName,
+      @Nullable TlsDirectory tls,
+      Consumer<Throwable> fatalErrorHandler,
+      Function<NettyEventLoop, IoEventLoop> ioLoopFactory) {
     this.fatalErrorHandler = fatalErrorHandler;
-    this.ioLoop = new IoLoop(threadName, isDaemon);
+    this.ioLoop = ioLoopFactory.apply(this);
+    this.tlsHandshaker =
+        tls == null ? null : new TlsHandshaker(threadName + "-tls", tls, usesEpoll());
     this.group = group;
     this.writeScheduler = new WriteScheduler(this, group);
     group.addLoop(this);
+  }
+
+  /** Starts a loop whose blocking callers can run it, through {@link #getSessionLoop}. */
+  public static NettyEventLoop startSessionLoop(
+      String threadName, @Nullable TlsDirectory tls, Consumer<Throwable> fatalErrorHandler) {
+    NettyEventLoop sessionLoop =
+        new NettyEventLoop(
+            new LoopGroup(),
+            threadName,
+            tls,
+            fatalErrorHandler,
+            loop -> new SessionIoLoop(loop, threadName));
+    sessionLoop.getSessionLoop().startBackgroundThread();
+    return sessionLoop;
+  }
+
+  /** Requires a loop of {@link #startSessionLoop}. */
+  public SessionIoLoop getSessionLoop() {
+    return (SessionIoLoop) ioLoop;
   }
 
   @Override
@@ -133,7 +177,9 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   public void execute(Runnable task) {
     try {
       ioLoop.execute(task);
-      ioLoop.getLock().recordTask();
+      if (ioLoop instanceof IoLoop threadLoop) {
+        threadLoop.getLock().recordTask();
+      }
     } catch (RejectedExecutionException exception) {
       if (!ioLoop.isShutdown()) {
         throw exception;
@@ -178,14 +224,17 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
                     ipAddress -> execute(() -> handler.accept(ipAddress.getHostAddress()))));
   }
 
-  /** Delays frames by up to 8 ms for fewer packets, while many requests are pending. */
-  public void startPacing(IntSupplier pendingRequestCount) {
-    pacer = new IterationPacer(pendingRequestCount);
+  /**
+   * Lets a session's loop wait for the replies to its pending requests, and delay frames for fewer
+   * packets while there are many.
+   */
+  public void startPacing(IntSupplier newPendingRequestCount) {
+    pendingRequestCount = newPendingRequestCount;
   }
 
   /** Enables {@link #tryRunInline}. Called on the loop, before its first connection. */
   public void enableInlineTasks() {
-    ioLoop.getLock().enableLock();
+    ((IoLoop) ioLoop).getLock().enableLock();
   }
 
   /**
@@ -195,20 +244,16 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
    * its result.
    */
   public boolean tryRunInline(BooleanSupplier task) {
-    LockingIoHandler lock = ioLoop.getLock();
+    LockingIoHandler lock = ((IoLoop) ioLoop).getLock();
     // A loop that defers requests is busy, and its state is in the cache of its own core.
     if (poller.isDeferring() || !lock.tryLock()) {
       return false;
     }
     try {
-      long startNanos = getMonotonicNanos();
-      if ((pacer != null && !pacer.isWriteDue(startNanos)) || !task.getAsBoolean()) {
+      if (!task.getAsBoolean()) {
         return false;
       }
-      int writeCount = writeScheduler.flushConnections();
-      if (pacer != null) {
-        pacer.finishIteration(writeCount, startNanos, startNanos);
-      }
+      writeScheduler.flushConnections();
     } catch (Throwable error) {
       execute(() -> reportFatalError(error));
     } finally {
@@ -261,12 +306,29 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     ioLoop.terminationFuture().awaitUninterruptibly();
   }
 
-  SingleThreadEventLoop getIoLoop() {
+  IoEventLoop getIoLoop() {
     return ioLoop;
   }
 
   DeferringIoHandler getIoHandler() {
-    return ioLoop.getIoHandler();
+    return ((IoLoop) ioLoop).getIoHandler();
+  }
+
+  boolean usesEpoll() {
+    return !(ioLoop instanceof SessionIoLoop) && Epoll.isAvailable();
+  }
+
+  boolean hasPendingRequests() {
+    return pendingRequestCount.getAsInt() > 0;
+  }
+
+  boolean isPacing() {
+    return pacer.isActive();
+  }
+
+  /** Returns the time before which a pacing loop must begin no further iteration. */
+  long getPauseEndNanos() {
+    return pauseEndNanos;
   }
 
   boolean isClosing() {
@@ -326,7 +388,40 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     }
   }
 
-  private void runGuardedTask(Runnable task) {
+  /** Finishes an iteration after its input. */
+  void runTasksAndWrites(TaskSource source) {
+    long iterationStartNanos = startBusyPeriod();
+    handoff.notifyTargets();
+    // Read before the poll, so that a timer at the end of a deferral runs after its last poll.
+    long startNanos = source.getTimeNanos();
+    pollRequestsIfDue();
+    for (Runnable timer; (timer = source.pollDueTimer(startNanos)) != null; ) {
+      timer.run();
+    }
+    // All tasks that are queued now run, so that input cannot add tasks faster than they finish.
+    int requiredCount = source.countTasks();
+    for (Runnable task; (task = source.pollNextTask()) != null; ) {
+      runGuardedTask(task);
+      if (--requiredCount <= 0 && source.getTimeNanos() - startNanos >= TASK_QUANTUM_NANOS) {
+        break;
+      }
+    }
+    int writeCount = 0;
+    if (pacer.isWriteDue(iterationStartNanos) || pacer.isWriteDue(getMonotonicNanos())) {
+      writeCount = writeScheduler.flushConnections();
+    } else if (writeScheduler.hasUnflushedOutput()) {
+      // A queued task keeps the next iteration from waiting for input.
+      execute(() -> {});
+    }
+    // A task that resumes or writes a socket can cause a read.
+    handoff.notifyTargets();
+    long endNanos = getMonotonicNanos();
+    finishedBusyNanos += endNanos - iterationStartNanos;
+    busyStartNanos = 0;
+    pauseEndNanos = endNanos + pacer.finishIteration(writeCount, pauseEndNanos, endNanos);
+  }
+
+  void runGuardedTask(Runnable task) {
     try {
       task.run();
     } catch (Throwable error) {
@@ -340,7 +435,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   }
 
   /** Replaces Netty's task phase, which swallows exceptions and may delay I/O for a second. */
-  private final class IoLoop extends DrainingIoLoop {
+  private final class IoLoop extends DrainingIoLoop implements TaskSource {
     IoLoop(String threadName, boolean isDaemon) {
       super(
           threadName,
@@ -370,41 +465,31 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
       long iterationStartNanos = startBusyPeriod();
-      handoff.notifyTargets();
-      // Read before the poll, so that a timer at the end of a deferral runs after its last poll.
-      long startNanos = ticker().nanoTime();
-      pollRequestsIfDue();
-      for (Runnable timer; (timer = pollScheduledTask(startNanos)) != null; ) {
-        timer.run();
-      }
-      // All tasks that are queued now run, so that input cannot add tasks faster than they finish.
-      int requiredCount = pendingTasks();
-      while (requiredCount-- > 0 || ticker().nanoTime() - startNanos < TASK_QUANTUM_NANOS) {
-        Runnable task = pollTask();
-        if (task == null) {
-          break;
-        }
-        runGuardedTask(task);
-      }
-      int writeCount = 0;
-      if (pacer == null || pacer.isWriteDue(getMonotonicNanos())) {
-        writeCount = writeScheduler.flushConnections();
-      } else if (writeScheduler.hasUnflushedOutput()) {
-        // A queued task keeps the next iteration from waiting for input.
-        execute(() -> {});
-      }
-      // A task that resumes or writes a socket can cause a read.
-      handoff.notifyTargets();
+      runTasksAndWrites(this);
       afterRunningAllTasks();
-      finishedBusyNanos = getBusyNanos();
-      busyStartNanos = 0;
-      if (pacer != null) {
-        LockSupport.parkNanos(
-            pacer.finishIteration(writeCount, pauseEndNanos, getMonotonicNanos()));
-        pauseEndNanos = getMonotonicNanos();
-      }
+      LockSupport.parkNanos(pauseEndNanos - getMonotonicNanos());
       writeScheduler.pauseUntilNextPoll(getMonotonicNanos() - iterationStartNanos);
       return true;
+    }
+
+    @Override
+    public long getTimeNanos() {
+      return ticker().nanoTime();
+    }
+
+    @Override
+    public @Nullable Runnable pollDueTimer(long nowNanos) {
+      return pollScheduledTask(nowNanos);
+    }
+
+    @Override
+    public int countTasks() {
+      return pendingTasks();
+    }
+
+    @Override
+    public @Nullable Runnable pollNextTask() {
+      return pollTask();
     }
   }
 }

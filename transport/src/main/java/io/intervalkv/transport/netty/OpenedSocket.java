@@ -10,7 +10,6 @@ import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.tls.TlsIdentity;
 import io.netty.channel.ChannelException;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.channel.unix.DomainSocketAddress;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -103,7 +102,7 @@ final class OpenedSocket extends MultiplexedSocket {
                 failWithReason(
                     "no handshake reply within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"));
     if (address.isUnixSocket()) {
-      openChannel(new DomainSocketAddress(address.host()));
+      openChannel(Sockets.createUnixAddress(address.host(), loop));
     } else {
       addressQueries.resolveAddress(
           address, result -> loop.execute(() -> handleResolution(result.orElse(null))));
@@ -125,7 +124,7 @@ final class OpenedSocket extends MultiplexedSocket {
   private void openChannel(SocketAddress target) {
     DuplexChannel opened;
     try {
-      opened = Sockets.createChannelFor(address);
+      opened = Sockets.createChannelFor(address, loop);
     } catch (ChannelException exception) {
       failWithReason("cannot create a socket: " + Sockets.describeError(exception));
       return;

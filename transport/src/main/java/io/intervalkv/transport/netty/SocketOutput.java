@@ -4,11 +4,13 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The unwritten chunks of one socket, to which all loops append. Thread-safe.
  *
- * <p>Any loop writes a plaintext epoll socket itself, which spares the socket's owner a wake-up.
- * Other sockets, and bytes that the kernel does not accept at once, go through the owner's
- * pipeline.
+ * <p>Any loop writes a plaintext socket itself, which spares the socket's owner a wake-up. TLS
+ * sockets, and bytes that the kernel does not accept at once, go through the owner's pipeline.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The listener handles a failed write.
 final class SocketOutput {
@@ -45,6 +46,11 @@ final class SocketOutput {
     PER_PASS
   }
 
+  /** Writes what the kernel accepts at once, and returns the count of those bytes. */
+  private interface DirectWriter {
+    int writeBytes(ByteBuffer bytes) throws IOException;
+  }
+
   final Batching batching;
 
   /**
@@ -61,7 +67,7 @@ final class SocketOutput {
   private final List<Integer> traceOffsets = new ArrayList<>();
 
   private @Nullable DuplexChannel channel;
-  private @Nullable FileDescriptor descriptor;
+  private @Nullable DirectWriter directWriter;
   private @Nullable ByteBuf pending;
   private @Nullable ByteBuf spare;
 
@@ -82,10 +88,16 @@ final class SocketOutput {
    */
   synchronized void openChannel(DuplexChannel opened) {
     channel = opened;
-    if (opened instanceof UnixChannel unix && opened.pipeline().get(TlsHandler.class) == null) {
+    if (opened.pipeline().get(TlsHandler.class) != null) {
+      return;
+    }
+    if (opened instanceof UnixChannel unix) {
       // Netty would otherwise close the descriptor at the end of the input, without a prior event.
       opened.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-      descriptor = unix.fd();
+      FileDescriptor file = unix.fd();
+      directWriter = bytes -> file.write(bytes, bytes.position(), bytes.limit());
+    } else if (opened instanceof AbstractNioChannel nio) {
+      directWriter = ((WritableByteChannel) nio.unsafe().ch())::write;
     }
   }
 
@@ -194,11 +206,11 @@ final class SocketOutput {
   /** Returns whether the caller must arrange a call of {@link #writeToPipeline}. */
   private boolean writeOrScheduleBytes(NettyEventLoop caller) {
     ByteBuf bytes;
-    FileDescriptor target;
+    DirectWriter target;
     synchronized (this) {
       finishDelay();
       bytes = pending;
-      target = descriptor;
+      target = directWriter;
       if (bytes == null || channel == null || isPipelineWriteScheduled) {
         return false;
       }
@@ -232,7 +244,7 @@ final class SocketOutput {
     synchronized (writeLock) {
       synchronized (this) {
         isClosed = true;
-        descriptor = null;
+        directWriter = null;
         if (spare != null) {
           spare.release();
           spare = null;
@@ -247,10 +259,10 @@ final class SocketOutput {
   }
 
   private static boolean tryWriteDirectly(
-      FileDescriptor target, ByteBuf bytes, NettyEventLoop caller) {
+      DirectWriter target, ByteBuf bytes, NettyEventLoop caller) {
     ByteBuffer view = bytes.internalNioBuffer(bytes.readerIndex(), bytes.readableBytes());
     try {
-      int writtenBytes = target.write(view, view.position(), view.limit());
+      int writtenBytes = target.writeBytes(view);
       caller.recordSocketWrite(writtenBytes);
       return !bytes.skipBytes(writtenBytes).isReadable();
     } catch (IOException exception) {

@@ -16,9 +16,13 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import java.net.ConnectException;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
@@ -57,12 +61,18 @@ public final class Sockets {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
-  /** Throws a {@link ChannelException} if the platform does not support {@code address}. */
-  static DuplexChannel createChannelFor(NodeAddress address) {
-    checkSupported(address);
-    return address.isUnixSocket() ? new EpollDomainSocketChannel() : createChannel();
+  static DuplexChannel createChannelFor(NodeAddress address, NettyEventLoop loop) {
+    if (address.isUnixSocket()) {
+      return loop.usesEpoll() ? new EpollDomainSocketChannel() : new NioDomainSocketChannel();
+    }
+    return loop.usesEpoll() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
+  static SocketAddress createUnixAddress(String path, NettyEventLoop loop) {
+    return loop.usesEpoll() ? new DomainSocketAddress(path) : UnixDomainSocketAddress.of(path);
+  }
+
+  /** Throws a {@link ChannelException} if the platform does not support {@code address}. */
   static ServerChannel createServerChannelFor(NodeAddress address) {
     checkSupported(address);
     return address.isUnixSocket() ? new EpollServerDomainSocketChannel() : createServerChannel();

@@ -10,6 +10,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -41,10 +43,13 @@ final class TlsHandshaker {
   private final SingleThreadIoEventLoop ioLoop;
   private final HandshakeQueue queue;
 
-  TlsHandshaker(String threadName, TlsDirectory directory) {
+  TlsHandshaker(String threadName, TlsDirectory directory, boolean usesEpoll) {
     this.directory = directory;
     this.ioLoop =
-        new DrainingIoLoop(threadName, /* isDaemon= */ true, Sockets.createIoHandlerFactory());
+        new DrainingIoLoop(
+            threadName,
+            /* isDaemon= */ true,
+            usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.queue = new HandshakeQueue(ioLoop);
   }
 

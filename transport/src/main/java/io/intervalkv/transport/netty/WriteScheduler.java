@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteScheduler {
   static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  private static final long MAX_PASS_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Above the longest round, because the requests of one packet may fall into two rounds. */
   private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
@@ -24,8 +24,15 @@ final class WriteScheduler {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final long DELAY_NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(10);
-  private static final long PASS_NANOS_PER_SOCKET = TimeUnit.MICROSECONDS.toNanos(100);
-  private static final long POLL_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(3);
+
+  /** Keeps a proxy at 7,500 writes a second. A machine slows down above 17,000 packets a second. */
+  private static final long PASS_NANOS_PER_SOCKET = TimeUnit.MICROSECONDS.toNanos(134);
+
+  /** Many sessions lengthen the pass like further sockets, because their replies share wake-ups. */
+  private static final int SESSIONS_PER_SOCKET = 6;
+
+  private static final int MAX_IMPLIED_SOCKETS = 11;
+  private static final long POLL_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(6);
   private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
   /** Above the spread of the nodes' rounds, and below the delay of a session's leader search. */
@@ -95,7 +102,7 @@ final class WriteScheduler {
     for (OutputSource source; (source = changedSources.poll()) != null; ) {
       SocketOutput output = source.output;
       boolean isDue = source.publishChanges();
-      long delayNanos = computeDelayNanos(output.batching);
+      long delayNanos = computeDelayNanos(output.batching, nowNanos);
       if (delayNanos <= 0 || isDue) {
         output.writePendingBytes(loop);
       } else {
@@ -115,10 +122,14 @@ final class WriteScheduler {
    */
   void pauseUntilNextPoll(long iterationNanos) {
     long intervalNanos = Math.min(MAX_POLL_NANOS, activeSessionCount * POLL_NANOS_PER_SESSION);
-    LockSupport.parkNanos(intervalNanos - iterationNanos - TIMER_SLACK_NANOS);
+    long pauseNanos = intervalNanos - iterationNanos - TIMER_SLACK_NANOS;
+    if (pauseNanos > 0 && timer != null) {
+      pauseNanos = Math.min(pauseNanos, timerDeadlineNanos - loop.getMonotonicNanos());
+    }
+    LockSupport.parkNanos(pauseNanos);
   }
 
-  private long computeDelayNanos(SocketOutput.Batching batching) {
+  private long computeDelayNanos(SocketOutput.Batching batching, long nowNanos) {
     return switch (batching) {
       case NONE -> 0;
       case UNTIL_COMPLETE ->
@@ -129,12 +140,20 @@ final class WriteScheduler {
           Math.max(
               group.minWriteDelayNanos,
               Math.min(MAX_PHASE_NANOS, activeSessionCount * PHASE_NANOS_PER_SESSION));
-      case PER_PASS ->
-          Math.min(
-              MAX_DELAY_NANOS,
-              Math.min(group.getOpenedSocketCount(), activeSessionCount - 1)
-                  * PASS_NANOS_PER_SOCKET);
+      case PER_PASS -> computePassDelayNanos(nowNanos);
     };
+  }
+
+  /**
+   * All loops end a pass at the same multiples of its length, for all nodes. So a phase waits half
+   * a pass on average, and not for the last of several passes.
+   */
+  private long computePassDelayNanos(long nowNanos) {
+    long minSocketCount = Math.min(activeSessionCount / SESSIONS_PER_SOCKET, MAX_IMPLIED_SOCKETS);
+    long socketCount =
+        Math.min(Math.max(group.getOpenedSocketCount(), minSocketCount), activeSessionCount - 1);
+    long passNanos = Math.min(MAX_PASS_NANOS, socketCount * PASS_NANOS_PER_SOCKET);
+    return passNanos <= 0 ? 0 : passNanos - nowNanos % passNanos;
   }
 
   private void updateWindow(long nowNanos) {
@@ -166,13 +185,8 @@ final class WriteScheduler {
     }
     if (timer == null && first != null) {
       timerDeadlineNanos = first.deadlineNanos;
-      timer =
-          loop.schedule(
-              timerDeadlineNanos - nowNanos,
-              () -> {
-                timer = null;
-                runDelayedWrites(loop.getMonotonicNanos());
-              });
+      // The end of the timer's iteration does the write, so that it includes the latest input.
+      timer = loop.schedule(timerDeadlineNanos - nowNanos, () -> timer = null);
     }
   }
 }

@@ -1,0 +1,290 @@
+package io.intervalkv.transport.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.nio.NioIoHandle;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.AbstractScheduledEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.netty.util.concurrent.Promise;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Netty loop of a session. It belongs to no fixed thread: {@link LoopThreads} lets a blocking
+ * caller or the background thread run each iteration, one at a time.
+ */
+public final class SessionIoLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
+  /** Covers a handshake or a graceful close, whose input answers no request. */
+  private static final long CHANNEL_CHANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** About 16 KiB in compiled code, which is several times what an iteration uses. */
+  private static final int STACK_PROBE_DEPTH = 192;
+
+  private final NettyEventLoop loop;
+  private final ChannelSelector selector = new ChannelSelector();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
+  private final Promise<Void> termination = GlobalEventExecutor.INSTANCE.newPromise();
+  private final Iterations iterations = new Iterations();
+  private final Thread backgroundThread;
+  private final LoopThreads threads;
+  private volatile boolean isPacing;
+  private volatile boolean isShuttingDown;
+  private volatile boolean isShutdown;
+
+  SessionIoLoop(NettyEventLoop loop, String threadName) {
+    this.loop = loop;
+    this.backgroundThread =
+        new DefaultThreadFactory(threadName, /* daemon= */ true)
+            .newThread(this::runBackgroundThread);
+    this.threads = new LoopThreads(iterations, selector, backgroundThread);
+  }
+
+  void startBackgroundThread() {
+    backgroundThread.start();
+  }
+
+  /**
+   * Calls {@code submission}, which submits tasks and must not block, and runs the loop on this
+   * thread until its result is complete. Returns at once if this thread must not run the loop: the
+   * worker of a pool has to report its wait, and a stack overflow would close the session.
+   */
+  public CompletableFuture<?> runUntilComplete(Supplier<CompletableFuture<?>> submission) {
+    return Thread.currentThread() instanceof ForkJoinWorkerThread || !hasStackSpace()
+        ? submission.get()
+        : threads.runUntilComplete(submission);
+  }
+
+  /** Runs {@code task} at once, unless this thread is a blocking caller that runs the loop. */
+  public void runInBackground(Runnable task) {
+    if (inEventLoop() && !backgroundThread.equals(Thread.currentThread())) {
+      backgroundTasks.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  /** Returns the thread that is running an iteration, or null. */
+  public @Nullable Thread getRunningThread() {
+    return threads.getRunner();
+  }
+
+  private static boolean hasStackSpace() {
+    try {
+      long value = STACK_PROBE_DEPTH;
+      return probeStack(STACK_PROBE_DEPTH, value, value, value, value, value, value) != -1;
+    } catch (StackOverflowError error) {
+      return false;
+    }
+  }
+
+  /** Uses its arguments after the call, so that they enlarge each frame. */
+  private static long probeStack(int depth, long a, long b, long c, long d, long e, long f) {
+    return depth == 0 ? 0 : probeStack(depth - 1, f, a, b, c, d, e) & a & b & c & d & e & f;
+  }
+
+  private void runBackgroundThread() {
+    while (!isShuttingDown || !threads.tryExcludeCallers()) {
+      loop.runGuardedTask(threads::runBackgroundStep);
+    }
+    try {
+      isShutdown = true;
+      while (iterations.hasTasks()) {
+        iterations.runIteration();
+      }
+      cancelScheduledTasks();
+      selector.close();
+    } catch (Exception exception) {
+      loop.reportFatalError(exception);
+    } finally {
+      termination.setSuccess(null);
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (isShutdown && tasks.remove(task)) {
+      throw new RejectedExecutionException("the event loop has terminated");
+    }
+    threads.handleNewTask();
+  }
+
+  @Override
+  public boolean inEventLoop(Thread thread) {
+    return thread.equals(threads.getRunner());
+  }
+
+  @Override
+  public Future<IoRegistration> register(IoHandle handle) {
+    try {
+      return newSucceededFuture(selector.registerChannel((NioIoHandle) handle));
+    } catch (IOException exception) {
+      return newFailedFuture(exception);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Netty has no other way to register a channel.
+  public ChannelFuture register(Channel channel) {
+    return register(channel, new DefaultChannelPromise(channel, this));
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // The inherited method would call itself.
+  public ChannelFuture register(ChannelPromise promise) {
+    return register(promise.channel(), promise);
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // The interface requires it.
+  public ChannelFuture register(Channel channel, ChannelPromise promise) {
+    channel.unsafe().register(this, promise);
+    return promise;
+  }
+
+  @Override
+  public boolean isCompatible(Class<? extends IoHandle> handleType) {
+    return NioIoHandle.class.isAssignableFrom(handleType);
+  }
+
+  @Override
+  public boolean isIoType(Class<? extends IoHandler> handlerType) {
+    return handlerType == NioIoHandler.class;
+  }
+
+  @Override
+  public IoEventLoop next() {
+    return this;
+  }
+
+  @Override
+  public IoEventLoop parent() {
+    return this;
+  }
+
+  @Override
+  public Future<?> shutdownGracefully(long quietPeriod, long timeout, TimeUnit unit) {
+    shutdown();
+    return termination;
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // The interface requires it.
+  public void shutdown() {
+    if (!isShuttingDown) {
+      isShuttingDown = true;
+      backgroundTasks.add(() -> {});
+      threads.handleNewTask();
+    }
+  }
+
+  @Override
+  public Future<?> terminationFuture() {
+    return termination;
+  }
+
+  @Override
+  public boolean isShuttingDown() {
+    return isShuttingDown;
+  }
+
+  @Override
+  public boolean isShutdown() {
+    return isShutdown;
+  }
+
+  @Override
+  public boolean isTerminated() {
+    return termination.isDone();
+  }
+
+  @Override
+  public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
+    return termination.await(timeout, unit);
+  }
+
+  private final class Iterations implements LoopThreads.Work, NettyEventLoop.TaskSource {
+    private long channelChangeCount;
+    private long channelChangeEndNanos;
+
+    @Override
+    public long getTimeNanos() {
+      return ticker().nanoTime();
+    }
+
+    @Override
+    public boolean hasTasks() {
+      return !tasks.isEmpty() || !backgroundTasks.isEmpty();
+    }
+
+    @Override
+    public boolean isBackgroundThreadRequired() {
+      return isPacing || isShuttingDown || !backgroundTasks.isEmpty();
+    }
+
+    @Override
+    public void runIteration() {
+      boolean isBackground = backgroundThread.equals(Thread.currentThread());
+      for (Runnable task; isBackground && (task = backgroundTasks.poll()) != null; ) {
+        loop.runGuardedTask(task);
+      }
+      selector.dispatchEvents();
+      loop.runTasksAndWrites(this);
+      long pauseNanos = loop.getPauseEndNanos() - loop.getMonotonicNanos();
+      isPacing = pauseNanos > 0 || loop.isPacing();
+      // The thread stays the runner, so that neither replies nor new calls wake anybody.
+      while (isBackground && pauseNanos > 0 && !isShutdown && !Thread.interrupted()) {
+        LockSupport.parkNanos(pauseNanos);
+        pauseNanos = loop.getPauseEndNanos() - loop.getMonotonicNanos();
+      }
+    }
+
+    @Override
+    public long getFirstTimerNanos() {
+      long deadlineNanos = nextScheduledTaskDeadlineNanos();
+      return deadlineNanos == -1 ? Long.MAX_VALUE : deadlineNanos;
+    }
+
+    @Override
+    public boolean isInputExpected() {
+      if (channelChangeCount != selector.getChangeCount()) {
+        channelChangeCount = selector.getChangeCount();
+        channelChangeEndNanos = getTimeNanos() + CHANNEL_CHANGE_NANOS;
+      }
+      return loop.hasPendingRequests() || getTimeNanos() < channelChangeEndNanos;
+    }
+
+    @Override
+    public @Nullable Runnable pollDueTimer(long nowNanos) {
+      return pollScheduledTask(nowNanos);
+    }
+
+    @Override
+    public int countTasks() {
+      return tasks.size();
+    }
+
+    @Override
+    public @Nullable Runnable pollNextTask() {
+      return tasks.poll();
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.intervalkv.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.transport.Acceptor;
+import io.intervalkv.transport.Connection;
+import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.Handshake;
+import java.net.BindException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Blocking callers exchange frames with an echo server. A lost wake-up hangs a test. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SessionIoLoopTest {
+  private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
+  private final NettyEventLoop serverLoop = new NettyEventLoop("server", true, fatalErrors::add);
+  private final NettyEventLoop loop =
+      NettyEventLoop.startSessionLoop("session", null, fatalErrors::add);
+
+  // Confined to the session's loop, and not thread-safe.
+  private final Queue<CompletableFuture<Thread>> pendingEchoes = new ArrayDeque<>();
+  private int echoCount;
+  private Connection connection;
+
+  @BeforeEach
+  void connect() throws BindException {
+    Acceptor acceptor =
+        (handshake, accepted) ->
+            createListener(frame -> accepted.send(frame::transferRemainingBytes));
+    NettyServer server =
+        NettyServer.listen(new NodeAddress("127.0.0.1", 0), List.of(serverLoop), List.of(acceptor));
+    loop.execute(
+        () -> {
+          loop.startPacing(pendingEchoes::size);
+          connection =
+              loop.connect(
+                  new NodeAddress("127.0.0.1", server.getPort()),
+                  new Handshake(Handshake.Purpose.REQUESTS, 5, 0, 0),
+                  createListener(
+                      frame -> {
+                        echoCount++;
+                        pendingEchoes.remove().complete(Thread.currentThread());
+                      }));
+        });
+    awaitOperation(this::sendFrame);
+  }
+
+  @AfterEach
+  void stopLoops() {
+    loop.close();
+    serverLoop.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void letsACallerReadItsOwnReply(boolean isVirtual) throws Exception {
+    runCallers(
+        1,
+        isVirtual,
+        () -> {
+          List<Thread> readers = new ArrayList<>();
+          for (int index = 0; index < 1000; index++) {
+            readers.add(awaitOperation(this::sendFrame));
+          }
+          assertThat(readers).contains(Thread.currentThread());
+        });
+  }
+
+  /** 100 callers exceed the count of pending requests at which the background thread paces. */
+  @ParameterizedTest
+  @CsvSource({"3,false", "3,true", "100,false", "100,true"})
+  void completesTheCallsAndTimersOfConcurrentCallers(int callerCount, boolean isVirtual)
+      throws Exception {
+    int callCount = 3000 / callerCount;
+    runCallers(
+        callerCount,
+        isVirtual,
+        () -> {
+          for (int index = 0; index < callCount; index++) {
+            awaitOperation(this::sendFrame);
+            if (index % 20 == 0) {
+              awaitOperation(this::scheduleTimer);
+            }
+          }
+        });
+
+    assertThat(CompletableFuture.supplyAsync(() -> echoCount, loop::execute).join())
+        .isEqualTo(1 + callerCount * callCount);
+  }
+
+  @Test
+  void runsNoBackgroundTaskOnACaller() {
+    for (int index = 0; index < 200; index++) {
+      Thread thread =
+          awaitOperation(
+              result ->
+                  loop.getSessionLoop()
+                      .runInBackground(() -> result.complete(Thread.currentThread())));
+      assertThat(thread.getName()).startsWith("session");
+    }
+  }
+
+  @Test
+  void runsATimerAndReportsACloseAfterTheLastCallerHasLeft() throws InterruptedException {
+    CompletableFuture<Thread> timerThread = new CompletableFuture<>();
+    awaitOperation(
+        result -> {
+          scheduleTimer(timerThread);
+          result.complete(Thread.currentThread());
+        });
+    timerThread.join();
+
+    serverLoop.close();
+
+    assertThat(closeReasons.take()).isNotEmpty();
+  }
+
+  @Test
+  void keepsTheSocketAndTheStatusOfAnInterruptedCaller() {
+    for (int index = 0; index < 200; index++) {
+      Thread.currentThread().interrupt();
+      awaitOperation(this::sendFrame);
+      assertThat(Thread.interrupted()).isTrue();
+    }
+    assertThat(closeReasons).isEmpty();
+  }
+
+  private void sendFrame(CompletableFuture<Thread> result) {
+    pendingEchoes.add(result);
+    connection.send(writer -> writer.writeByte(1));
+  }
+
+  private void scheduleTimer(CompletableFuture<Thread> result) {
+    loop.schedule(
+        loop.getRandom().nextLong(TimeUnit.MILLISECONDS.toNanos(3)),
+        () -> result.complete(Thread.currentThread()));
+  }
+
+  private Thread awaitOperation(Consumer<CompletableFuture<Thread>> operation) {
+    CompletableFuture<Thread> result = new CompletableFuture<>();
+    assertThat(
+            loop.getSessionLoop()
+                .runUntilComplete(
+                    () -> {
+                      loop.execute(() -> operation.accept(result));
+                      return result;
+                    }))
+        .isDone();
+    return result.join();
+  }
+
+  private static void runCallers(int callerCount, boolean isVirtual, Runnable caller)
+      throws Exception {
+    // This module compiles for Java 17, and its tests run on a later release.
+    ExecutorService executor =
+        isVirtual
+            ? (ExecutorService)
+                Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null)
+            : Executors.newCachedThreadPool();
+    List<Future<?>> results = new ArrayList<>();
+    for (int index = 0; index < callerCount; index++) {
+      results.add(executor.submit(caller));
+    }
+    executor.shutdown();
+    for (Future<?> result : results) {
+      result.get();
+    }
+  }
+
+  private ConnectionListener createListener(Consumer<BinaryReader> frameHandler) {
+    return new ConnectionListener() {
+      @Override
+      public void handleFrame(BinaryReader frame) {
+        frameHandler.accept(frame);
+      }
+
+      @Override
+      public void handleClose(String reason, boolean isRefused) {
+        closeReasons.add(reason);
+      }
+    };
+  }
+}
