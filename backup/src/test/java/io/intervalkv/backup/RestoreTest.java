@@ -98,8 +98,10 @@ class RestoreTest extends ClusterFixture {
         .isInstanceOf(TransferException.class)
         .hasMessageContainingAll("row2999", "has another value", "omit --resume");
     deleteRow(Key.of("row2999"));
+    Map<Key, Long> versions = readVersions(database);
     assertThatThrownBy(() -> restoreBackup(backup, RESUMING))
         .hasMessageContainingAll("row2999", "is absent", "omit --resume");
+    assertThat(readVersions(database)).isEqualTo(versions);
 
     writeCounters(database, Map.of(Key.of("row2999"), 2999L));
     assertThat(restoreBackup(backup, RESUMING).rowCount()).isEqualTo(ROWS.size());

@@ -111,12 +111,29 @@ class SingleNodeUpgradeTest {
     assertRefusedWithoutModification();
   }
 
+  @Test
+  void refusesStateWithoutItsCurrentFileBeforeTheFirstFlush() throws Exception {
+    extractArchive("678d0f45");
+    try (Stream<Path> paths = Files.list(directory.resolve("loop-1/state"))) {
+      for (Path file :
+          paths.filter(path -> path.toString().matches(".*(CURRENT|sst|blob)")).toList()) {
+        Files.delete(file);
+      }
+    }
+
+    assertRefusedWithoutModification("loop-1/state is corrupt: CURRENT is missing");
+  }
+
   private void assertRefusedWithoutModification() throws IOException {
+    assertRefusedWithoutModification("loop-1/log/segment-");
+  }
+
+  private void assertRefusedWithoutModification(String expectedMessage) throws IOException {
     Map<Path, ByteBuffer> expectedFiles = readFiles();
     assertThatThrownBy(() -> startNode().close())
         .isInstanceOf(NodeStartupException.class)
         .hasCauseInstanceOf(CorruptStorageException.class)
-        .hasMessageContaining("loop-1/log/segment-");
+        .hasMessageContaining(expectedMessage);
     assertThat(readFiles()).isEqualTo(expectedFiles);
   }
 

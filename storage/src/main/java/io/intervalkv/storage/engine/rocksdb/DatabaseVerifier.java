@@ -51,7 +51,8 @@ final class DatabaseVerifier {
     List<String> names = LocalDirectory.openDirectory(directory).listFiles();
     Set<String> dataFiles = selectDataFiles(names.stream().map(name -> "/" + name));
     if (!names.contains(RocksDbEngine.CURRENT_FILE_NAME)) {
-      if (dataFiles.isEmpty()) {
+      // RocksDB writes its options file only after CURRENT, so this creation did not finish.
+      if (dataFiles.isEmpty() && names.stream().noneMatch(name -> name.startsWith("OPTIONS-"))) {
         return;
       }
       throw new CorruptStorageException(
