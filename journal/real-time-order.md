@@ -1,5 +1,7 @@
 # Order between sessions
 
+The median clock and the skew bound below were replaced by [one cluster time](cluster-time.md).
+
 ## The problem
 
 A reviewer reproduced four wrong answers on `5712d50`. These figures are the reviewer's.

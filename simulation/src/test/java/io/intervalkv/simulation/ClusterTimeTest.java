@@ -11,7 +11,9 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
@@ -191,6 +193,38 @@ class ClusterTimeTest {
     cluster.getNetwork().removePartition(partition);
     waitUntilSynchronized();
     runTrials(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void servesAfterARestartBetweenTheFirstLeaseAndTheFirstLoggedTime() {
+    SimulatedCluster threeNodes =
+        new SimulatedCluster(new Scheduler(1, new Trace(null)), ClusterConfiguration.DEFAULT);
+    FrameRule elections =
+        threeNodes
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                        && raftFrame.shardId() != ClusterMap.METADATA_SHARD_ID);
+    threeNodes.getNodes().forEach(SimulatedNode::start);
+    CompletableFuture<Long> _ = threeNodes.initializeCluster();
+    threeNodes.getScheduler().advanceTime(Duration.ofSeconds(3));
+    threeNodes.getNodes().forEach(SimulatedNode::kill);
+    elections.remove();
+    threeNodes.getNodes().forEach(SimulatedNode::start);
+
+    threeNodes.waitUntilHealthy();
+    threeNodes.waitUntil(
+        "synchronized leaders",
+        () -> threeNodes.getNodes().stream().noneMatch(SimulatedNode::isLeadingWithTimeInDoubt));
+    SimulatedClient client = threeNodes.startClient();
+    Transaction transaction =
+        threeNodes.waitForResult(client.connect(DatabaseOptions.DEFAULT)).beginTransaction();
+    transaction.put(Key.of("key"), VALUE);
+    CommitResult result = threeNodes.waitForResult(transaction.commitAsync());
+    assertThat(
+            ((CommitResult.Committed) result).version() - client.getMachine().getWallClockMicros())
+        .isBetween(-20_000L, 20_000L);
   }
 
   @Test

@@ -140,7 +140,12 @@ public final class ClusterClock {
       return true;
     }
     synchronized (this) {
-      waitEndMicros = Math.min(waitEndMicros, getRawMicros() + MAX_TIME_WAIT_MICROS);
+      long nowMicros = getRawMicros();
+      waitEndMicros = Math.min(waitEndMicros, nowMicros + MAX_TIME_WAIT_MICROS);
+      if (nowMicros >= waitEndMicros) {
+        // No shard here has logged a time yet, and a restarted reference waits for these leaders.
+        raiseLowerBound(1, nowMicros);
+      }
     }
     return false;
   }

@@ -1,0 +1,74 @@
+# One cluster time with measured bounds
+
+## The problem
+
+Each loop took the median of its own and its peers' wall clocks, and placement forms disjoint groups of three, so each group kept its own time.
+Real-time order then needed all clocks within 250 µs, which no ordinary time service guarantees. Tests on three nodes could not show that.
+
+Six processes without any fault, of which three had a clock 5 ms behind. The machine was busy, so the trial counts differ.
+
+| | Stale default snapshots | Later commits with a lower version |
+|---|---|---|
+| Before | 207 of 985 | 238 of 1,009 |
+| After | 0 of 232 | 0 of 219 |
+| After, 20 ms behind | 0 of 267 | 0 of 258 |
+
+## Options
+
+Only the last one was built.
+
+| Option | Why not |
+|---|---|
+| Every snapshot asks all shards | 2,000 sessions times 300 shards, and commits stay out of order |
+| Report the measured skew as the bound | A client would need the maximum over all nodes, and every commit would wait for the worst one |
+| No reference: aggregate the minimum of all clocks | A silent node holds the minimum back forever, so it needs leases anyway |
+| The reference is one node's wall clock | A step or a failover invalidates the upper bounds of all other nodes, silently |
+| The reference runs on a raw clock, and grants leases through the metadata log | Chosen |
+
+Only upper bounds need a lease. A lower bound stays true forever, so an acknowledgement never needs the reference. A node without a lease selects versions
+just above its lower bound, and therefore cannot commit in the future of the others. It only risks versions that are too low, and it knows that.
+
+`System.nanoTime` is no basis: a time service slews it by up to 1/10, which would widen the bounds by 25 ms per query interval. Nodes read
+`CLOCK_MONOTONIC_RAW`, and allow 500 ppm: 200 for steering, and 150 for each of two oscillators.
+
+## What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| 20 children per node, queried every 250 ms | 206 packets/s on the busiest idle node of 61, against a limit of 100 | 8 children, and 500 ms when idle. Levels query 25 ms apart by the cluster time, so the ages of samples do not add up |
+| A restarted reference always waits for one lease | Three nodes did not serve within 1 s of a power loss | It starts at once if every node reports a restart |
+| It starts at a ceiling that each lease logged | Versions led by up to 4 s after a quick restart. A tester then got about 30% stale snapshots: shards that were cut off had committed above the ceiling, and the wall clocks were behind | It asks all shards for a version, and no ceiling is stored |
+| Leaders without any time answer no such query | 2 of 800 seeds never served: all nodes restarted between the first lease and the first logged time | After its timeout, such a node starts from 1 |
+| A takeover paired its sample with an earlier clock read | A tester saw stale snapshots after a stall between the two reads | Each bound uses the read on its safe side |
+| The margin after a lease was the last width | That width had grown for 4 s, so commits without the metadata shard took 5 ms instead of 2 | It is the width at the last renewal |
+
+The old time returned to the wall clocks at 1/8 of real time after a forward jump. That is unsafe now: a node that is cut off would overtake a reference that
+slows down. The time stays ahead instead, which harms nothing. So a step needs 30 s of evidence, and `status` compares each wall clock with the median one.
+
+## Cost
+
+Mean latency of one blind write in the simulator, on nine otherwise idle nodes. The network and the disk have the same latency.
+
+| Latency | Before | After |
+|---|---|---|
+| 50 µs | 379 µs | 489 µs |
+| 200 µs | 1,089 µs | 1,301 µs |
+| 200 µs, and 10 ms round trips between zones | 9,777 µs | 10,210 µs |
+
+The wait is thus mostly, but not completely, hidden. It is the path to the reference, plus the drift since the last sample.
+
+`bench reservation` on six local nodes at 1,000/s, in alternating runs. Other jobs kept the load average at 94 to 167 on 32 cores, and the two builds also
+differ by unrelated commits, so this settles nothing. The two bad runs shed load, and need a repetition on a quiet machine.
+
+| Seed | Commit p50 before | After | Aborted or failed before | After |
+|---|---|---|---|---|
+| 1 | 12.6 ms | 19.2 ms | 1.0% | 2.5% |
+| 2 | 16.3 ms | 18.2 ms | 1.5% | 1.6% |
+| 3 | 15.6 ms | 16.3 ms | 1.6% | 12.2% |
+| 3 | 17.5 ms | 21.1 ms | 1.7% | 9.0% |
+| 4 | 10.0 ms | 7.1 ms | 0.6% | 0.3% |
+
+Upper bounds differ between nodes by their distance to the reference. That can make more intervals disjoint where a reader has voted an `upper`.
+
+An idle node sends and receives 27 packets/s in a simulated cluster of 30, and 31 in one of 300; the busiest has 67 and 95. The metadata shard syncs one entry a second.
+After a restart of all nodes of a cluster with more than three, shards serve up to 4 s later.
