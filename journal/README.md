@@ -90,6 +90,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Mutual TLS](tls.md)
 - [Certificate checks and the role `monitor`](certificate-checks.md)
 - [Observability](observability.md)
+- [The latency budget](latency-budget.md)
 - [Separating the product from the tools](product-and-tools.md)
 - [Library audit](library-audit.md)
 

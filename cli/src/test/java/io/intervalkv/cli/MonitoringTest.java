@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,22 @@ class MonitoringTest {
     assertThat(fetchAllMetrics())
         .containsPattern("intervalkv_transactions_total\\{outcome=\"committed\"} [1-9]")
         .containsPattern("intervalkv_rejections_total\\{reason=\"counter_check_failed\"} [1-9]");
+  }
+
+  @Test
+  void exportsTheStagesThatSessionsReport() throws Exception {
+    String prefix =
+        "intervalkv_latency_stage_seconds_total\\{latency=\"\\w+\",span=\"commit\",stage=";
+    String positiveValue = "} [0-9.]*[1-9]";
+    Conditions.waitUntil(
+        TIMEOUT,
+        () -> {
+          IntStream.range(0, 16).forEach(index -> writeValue("sampled" + index));
+          return !findMatches(prefix + "\"replication\"" + positiveValue, fetchAllMetrics())
+              .isEmpty();
+        });
+
+    assertThat(fetchAllMetrics()).containsPattern(prefix + "\"network\"" + positiveValue);
   }
 
   @Test

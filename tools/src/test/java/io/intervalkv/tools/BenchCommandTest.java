@@ -14,6 +14,7 @@ import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.Key;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +66,37 @@ class BenchCommandTest {
     JsonObject report = JsonParser.parseString(result.getStdout()).getAsJsonObject();
     assertThat(report.get("idempotency_keys").getAsBoolean()).isTrue();
     assertThat(report.get("committed_count").getAsInt()).isPositive();
+  }
+
+  @Test
+  void tracesEachHopThroughTheProxy() {
+    CommandResult result =
+        runBenchmark(
+            "--shards 4 --keys 10000 --rate 200 --warmup-seconds 1 --seconds 5 --sessions 4"
+                + " --blocking --proxy --json");
+
+    assertThat(result.exitCode()).as(result.stderr() + result.getStdout()).isZero();
+    JsonObject report = JsonParser.parseString(result.getStdout()).getAsJsonObject();
+    JsonObject stages =
+        report
+            .getAsJsonObject("latency_budget")
+            .getAsJsonObject("end_to_end_median")
+            .getAsJsonObject("stages_ms");
+    assertThat(
+            List.of(
+                "generator",
+                "client_pass",
+                "proxy_link",
+                "proxy_pass",
+                "network",
+                "node_queue",
+                "round",
+                "replication",
+                "reply_pass",
+                "proxy_reply"))
+        .allSatisfy(stage -> assertThat(stages.get(stage).getAsDouble()).isPositive());
+    assertThat(report.getAsJsonArray("leading_nodes_by_second")).hasSize(5);
+    assertThat(report.getAsJsonArray("cpu_ratio_by_machine").get(0).getAsDouble()).isPositive();
   }
 
   @Test

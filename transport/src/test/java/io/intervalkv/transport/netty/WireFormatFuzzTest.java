@@ -7,6 +7,7 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.Handshake;
+import io.intervalkv.transport.diagnostics.Trace;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -14,11 +15,14 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
-/** Decodes the input as a handshake, and as a stream of frames that arrives in pieces. */
+/**
+ * Decodes the input as a handshake, as a trace, and as a stream of frames that arrives in pieces.
+ */
 public class WireFormatFuzzTest {
   public static void fuzzerTestOneInput(byte[] input) {
     verifyHandshake(input);
     verifyOpening(input);
+    verifyTrace(input);
     assertThat(splitFrames(input, 1 + input.length % 7))
         .isEqualTo(splitFrames(input, input.length));
   }
@@ -43,6 +47,19 @@ public class WireFormatFuzzTest {
     Encodable opening = writer -> WireFormat.encodeOpening(handshake, writer);
     assertThat(WireFormat.decodeOpening(new BinaryReader(opening.encodeToBytes())))
         .isEqualTo(handshake);
+  }
+
+  private static void verifyTrace(byte[] input) {
+    byte[] body = input.clone();
+    Trace trace;
+    try {
+      TraceChunk.recordRead(body, 0, body.length);
+      trace = TraceChunk.decodeBody(new BinaryReader(body));
+    } catch (MalformedDataException exception) {
+      return;
+    }
+    byte[] encoded = trace.encodeToBytes();
+    assertThat(Trace.decode(new BinaryReader(encoded)).encodeToBytes()).isEqualTo(encoded);
   }
 
   private static List<String> splitFrames(byte[] input, int pieceBytes) {
