@@ -58,7 +58,7 @@ Mean latency of one blind write in the simulator, on nine otherwise idle nodes. 
 The wait is thus mostly, but not completely, hidden. It is the path to the reference, plus the drift since the last sample.
 
 `bench reservation` on six local nodes at 1,000/s, in alternating runs. Other jobs kept the load average at 94 to 167 on 32 cores, and the two builds also
-differ by unrelated commits, so this settles nothing. The two bad runs shed load, and need a repetition on a quiet machine.
+differ by unrelated commits, so this settles nothing. The two bad runs did not repeat with less load.
 
 | Seed | Commit p50 before | After | Aborted or failed before | After |
 |---|---|---|---|---|
@@ -67,6 +67,7 @@ differ by unrelated commits, so this settles nothing. The two bad runs shed load
 | 3 | 15.6 ms | 16.3 ms | 1.6% | 12.2% |
 | 3 | 17.5 ms | 21.1 ms | 1.7% | 9.0% |
 | 4 | 10.0 ms | 7.1 ms | 0.6% | 0.3% |
+| 3, at a load average of 67 to 83 | 11.7 ms | 6.8 and 6.1 ms | 0.8% | 0.4% and 0.2% |
 
 Upper bounds differ between nodes by their distance to the reference. That can make more intervals disjoint where a reader has voted an `upper`.
 
