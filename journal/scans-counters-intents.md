@@ -61,3 +61,8 @@ Holds, intents and running checks were lists of ranges. A prepare with 10,000 wr
 of the same partition, both within the limits, stalled the event loop for 1,900 to 3,500 ms (three runs in the shard's test
 harness on a busy machine). `RangeIndex` keeps the union of each owner's ranges in a sorted map: 145 ms cold, then 40 and 37 ms.
 The cost is still linear in the count of transactions that scan one partition at a time.
+
+## Validation of a scan over many versions
+
+After a write elsewhere in the partition, the validation searched the store for the next version in the range, and stepped over every retained version of
+every row. It now visits the newest entry of each key, and seeks once in the history of a key that is newer than the scan.

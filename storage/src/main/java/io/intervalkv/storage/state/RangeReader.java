@@ -17,6 +17,8 @@ final class RangeReader implements AutoCloseable {
   /** The cost of visiting a row, in addition to its bytes, which bounds pages of tombstones. */
   private static final int ROW_OVERHEAD_BYTES = 32;
 
+  private static final PageLimits NO_PAGE = new PageLimits(1, 1);
+
   private final EngineReader engine;
   private final SkippingCursor cursor;
   private final BinaryWriter keyWriter = new BinaryWriter();
@@ -42,28 +44,25 @@ final class RangeReader implements AutoCloseable {
 
   /**
    * Returns the lowest version above {@code version} of any row in {@code range}, or 0. If more
-   * entries than those of a page are newer, it stops, and returns the lowest possible result.
+   * keys than those of a page are newer, it stops, and returns the lowest possible result.
    */
   static long findNextVersion(
       EngineReader engine, DeletedRangeIndex deletedRanges, KeyRange range, long version) {
-    try (EngineCursor cursor =
-        new SkippingCursor(engine.openCursor(KeySpace.ROWS), deletedRanges, version)) {
-      return findNextVersion(LargeEntries.resolveCursor(engine, cursor), range, version);
+    try (RangeReader reader = new RangeReader(engine, deletedRanges, version, NO_PAGE)) {
+      return reader.findNextVersion(range);
     }
   }
 
-  private static long findNextVersion(EngineCursor cursor, KeyRange range, long version) {
+  private long findNextVersion(KeyRange range) {
+    HeadCursor heads = new HeadCursor(cursor, range.startKey(), range.endKey(), false);
     long nextVersion = 0;
     int newerCount = 0;
-    for (boolean isValid = cursor.seek(range.startKey(), range.endKey());
-        isValid;
-        isValid = cursor.next()) {
-      byte[] rowKey = cursor.getKey();
-      if (RowFormat.getVersion(rowKey) > version) {
+    while (heads.moveToNextKey()) {
+      if (RowFormat.getVersion(heads.getRowKey()) > version) {
         if (++newerCount > Limits.MAX_PAGE_ROW_COUNT) {
           return version + 1;
         }
-        VersionChain chain = new VersionChain(rowKey, cursor.getValue());
+        VersionChain chain = findOldestNewerEntry(heads);
         do {
           if (nextVersion == 0 || chain.getVersion() < nextVersion) {
             nextVersion = chain.getVersion();
@@ -72,6 +71,30 @@ final class RangeReader implements AutoCloseable {
       }
     }
     return nextVersion;
+  }
+
+  /** Returns the entry of the current key that has the lowest head above the version. */
+  private VersionChain findOldestNewerEntry(HeadCursor heads) {
+    if (heads.hasOlderEntry()) {
+      byte[] userKey = RowFormat.getUserKey(heads.getRowKey());
+      EngineCursor history = getHistoryCursor();
+      if (history.seekLast(userKey, RowFormat.encodeRowKey(userKey, version))) {
+        return new VersionChain(history.getKey(), history.getValue());
+      }
+    }
+    return createHeadChain(heads);
+  }
+
+  private VersionChain createHeadChain(HeadCursor heads) {
+    byte[] rowKey = heads.getRowKey();
+    return new VersionChain(rowKey, LargeEntries.resolveEntry(engine, rowKey, heads.getEntry()));
+  }
+
+  private EngineCursor getHistoryCursor() {
+    if (historyCursor == null) {
+      historyCursor = LargeEntries.resolveCursor(engine, engine.openCursor(KeySpace.ROWS));
+    }
+    return historyCursor;
   }
 
   /** Reads the rows of {@code namespace}, or of any if it is null, in {@code range}. */
@@ -180,19 +203,15 @@ final class RangeReader implements AutoCloseable {
 
   /** Starts at the newest entry of a key, and returns null if it has no row at the version. */
   private @Nullable VersionChain findVisibleVersion(HeadCursor heads) {
-    byte[] rowKey = heads.getRowKey();
-    VersionChain chain =
-        new VersionChain(rowKey, LargeEntries.resolveEntry(engine, rowKey, heads.getEntry()));
+    VersionChain chain = createHeadChain(heads);
     if (chain.moveToVersion(version)) {
       return chain;
     }
     if (!heads.hasOlderEntry()) {
       return null;
     }
-    if (historyCursor == null) {
-      historyCursor = LargeEntries.resolveCursor(engine, engine.openCursor(KeySpace.ROWS));
-    }
-    return RowLookup.seekVersion(historyCursor, RowFormat.getUserKey(rowKey), version);
+    return RowLookup.seekVersion(
+        getHistoryCursor(), RowFormat.getUserKey(heads.getRowKey()), version);
   }
 
   private void addRow(Key key, @Nullable VersionChain chain) {

@@ -231,6 +231,23 @@ class DeletedRangeTest {
   }
 
   @Test
+  void findsTheNextVersionWithoutVisitingAllVersions() {
+    openReplica(new MemoryEngine());
+    List<Key> keys = createKeys(QUEUE, 10);
+    for (int count = 0; count < 500; count++) {
+      writeRows(keys, new byte[1], keys.size());
+    }
+    for (long version : List.of(0L, 250L, 499L, 500L)) {
+      stepCount = 0;
+      Long nextVersion =
+          runtime.awaitResult(
+              callback -> state.findNextVersion(ALL_ROWS, version, callback::accept));
+      assertThat(nextVersion).isEqualTo(version == 500 ? 0 : version + 1);
+      assertThat(stepCount).isLessThan(10 * keys.size());
+    }
+  }
+
+  @Test
   void boundsThePageOfANamespaceWhoseHashCollides() {
     List<String> namespaces = findCollidingNamespaces();
     String collidingNamespace = namespaces.getLast();
