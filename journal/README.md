@@ -50,6 +50,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 
 - [Write-ahead log](write-ahead-log.md)
 - [Storage layout of the applied state](storage-layout.md)
+- [A filter of existing keys](key-filter.md)
 - [Scans over deleted rows and old versions](deleted-ranges.md)
 - [Large values beside small transactions](large-values.md)
 - [Write stalls in a bulk load](bulk-loads.md)

@@ -42,7 +42,7 @@ class LateRowLoadTest {
   @ParameterizedTest
   @MethodSource("listCases")
   void discardsRowThatWasOverwrittenDuringItsLoad(LoadKind kind, Role roleDuringWrite) {
-    replica.commitWrite(keys.getFirst(), FIRST);
+    keys.forEach(key -> replica.commitWrite(key, FIRST));
     replica.changeLeader();
     replica.getStateMachine().setStandby(true);
     startLoadAndStopLeading(kind);

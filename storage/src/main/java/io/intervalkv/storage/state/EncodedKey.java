@@ -98,7 +98,7 @@ final class EncodedKey {
     return Key.computeHashPosition(array, partitionOffset, partitionEndOffset - partitionOffset);
   }
 
-  /** Returns a hash of all three parts. */
+  /** Returns the {@link Key#hashCode}, which depends on all three parts. */
   int computeKeyHash() {
     return Key.computeHashPosition(array, startOffset, getEncodedLength());
   }

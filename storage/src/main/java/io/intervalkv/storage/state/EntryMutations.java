@@ -26,7 +26,8 @@ final class EntryMutations {
   private static final int KEY_SOURCE_AND_OFFSET = 2;
   private static final int VALUE_SOURCE_AND_OFFSET = 3;
   private static final int VALUE_LENGTH_AND_HASH = 4;
-  private static final int ROW_FIELD_COUNT = 5;
+  private static final int KEY_HASH = 5;
+  private static final int ROW_FIELD_COUNT = 6;
 
   // The fields of an outcome, after its version.
   private static final int CREATION_MICROS = 1;
@@ -86,6 +87,7 @@ final class EntryMutations {
     rowFields[offset + VALUE_SOURCE_AND_OFFSET] = packPair(addSource(valueArray), valueOffset);
     rowFields[offset + VALUE_LENGTH_AND_HASH] =
         packPair(valueLength, RowBuffer.computeHash(key, hashPosition));
+    rowFields[offset + KEY_HASH] = key.computeKeyHash();
     rowEndOffset += ROW_FIELD_COUNT;
   }
 
@@ -115,6 +117,14 @@ final class EntryMutations {
 
   void setHeader(Encodable newHeader) {
     header = newHeader;
+  }
+
+  void addRowsToFilter(KeyFilter filter) {
+    for (int offset = 0; offset < rowEndOffset; offset += ROW_FIELD_COUNT) {
+      filter.addRow(
+          (int) rowFields[offset + KEY_HASH],
+          getFirst(rowFields[offset + VALUE_LENGTH_AND_HASH]) == StoredRow.ABSENT);
+    }
   }
 
   /** Adds all mutations to {@code buffer}, and removes them here. */

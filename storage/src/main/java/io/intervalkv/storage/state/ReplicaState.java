@@ -46,6 +46,7 @@ public final class ReplicaState implements ShardState {
   private final ReplicaStorage storage;
   private ReplicaReader reader;
   private CollectionScheduler collectionScheduler;
+  private KeyFilter keyFilter;
   private Phase phase;
   private @Nullable DamageListener damageListener;
 
@@ -183,6 +184,8 @@ public final class ReplicaState implements ShardState {
           "shardId=%d applies index=%d after appliedIndex=%d"
               .formatted(keys.shardId(), position.index(), getAppliedIndex()));
     }
+    keyFilter.startEntry(getAppliedIndex(), getStoredIndex());
+    entryMutations.addRowsToFilter(keyFilter);
     appliedPosition = new AppliedPosition(position, membership);
     long previousBytes = buffer.sizeBytes;
     entryMutations.moveToBuffer(buffer);
@@ -209,6 +212,11 @@ public final class ReplicaState implements ShardState {
   public void runAfterWritten(Runnable callback) {
     requirePhase(Phase.READY);
     store.getLoop().execute(bindToGeneration(callback));
+  }
+
+  @Override
+  public boolean mayContainKey(Key key) {
+    return keyFilter.mayContainKey(key);
   }
 
   @Override
@@ -402,6 +410,7 @@ public final class ReplicaState implements ShardState {
     startBuffer();
     votes = new VoteTable();
     collectionScheduler.cancelSteps();
+    keyFilter.cancelScan();
     reader.cancelReads();
     startReader();
   }
@@ -409,6 +418,7 @@ public final class ReplicaState implements ShardState {
   private void startReader() {
     reader = new ReplicaReader(store, this, storage.getDeletedRanges(), buffers);
     collectionScheduler = new CollectionScheduler(store, storage, reader);
+    keyFilter = new KeyFilter(store, keys.hashRange());
   }
 
   private void startBuffer() {

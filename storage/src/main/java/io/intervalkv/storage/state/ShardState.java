@@ -108,6 +108,12 @@ public interface ShardState {
   void runAfterWritten(Runnable callback);
 
   /**
+   * Returns false only if {@link #readRows} would find neither a row nor a tombstone of {@code
+   * key}. It reads only memory.
+   */
+  boolean mayContainKey(Key key);
+
+  /**
    * Looks up rows. The result has one element per query. A value is loaded if it is at most {@code
    * maxValueBytes} long and fits into what earlier values left of {@code maxTotalBytes}. A value of
    * the size of a counter is always loaded. The rows are not one snapshot: each reflects an entry

@@ -63,6 +63,11 @@ public record StateStoreSettings(
     return Math.max(1 << 20, maxPendingBytes / 16);
   }
 
+  /** Returns the memory of the {@link KeyFilter}s, which all replicas share equally. */
+  long getMaxKeyFilterBytes() {
+    return maxPendingBytes / 4;
+  }
+
   /** Returns the size of all unsealed buffers above which the oldest one is written. */
   long getMaxBufferedBytes() {
     // The rest is for the batches that are being written.

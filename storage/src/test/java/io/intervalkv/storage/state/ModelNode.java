@@ -88,6 +88,13 @@ final class ModelNode {
         queries.add(new RowQuery(key, Long.MAX_VALUE));
         queries.add(new RowQuery(key, gcVersion + random.nextInt(100)));
       }
+      for (RowQuery query : queries) {
+        assertThat(
+                state.mayContainKey(query.key())
+                    || model.isCorrectRow(query, StoredRow.NONE, appliedIndex))
+            .as("the filter has the key of %s, or it has no row", query)
+            .isTrue();
+      }
       int minIndex = appliedIndex;
       state.readRows(
           queries,

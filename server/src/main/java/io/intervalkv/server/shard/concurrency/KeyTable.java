@@ -103,6 +103,9 @@ public final class KeyTable {
     if (state == null) {
       state = new KeyState(key, readVersions[getSlot(key)]);
       cache.loadRow(cacheOwnerId, state);
+      if (!state.isLoaded() && !store.mayContainKey(key)) {
+        state.loadFromStore(StoredRow.NONE);
+      }
       states.addEntry(key, state);
     }
     state.addPin();

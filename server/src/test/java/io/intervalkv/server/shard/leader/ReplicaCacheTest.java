@@ -34,8 +34,9 @@ class ReplicaCacheTest {
     ShardState store =
         createStub(
             ShardState.class,
-            (_, _, arguments) ->
-                callbacks.add((Consumer<List<StoredRow>>) arguments[arguments.length - 1]));
+            (_, method, arguments) ->
+                method.getName().equals("mayContainKey")
+                    || callbacks.add((Consumer<List<StoredRow>>) arguments[arguments.length - 1]));
     ShardContext context =
         createStub(
             ShardContext.class,
