@@ -267,7 +267,7 @@ final class Session {
   }
 
   int findShardId(int hashPosition) {
-    return router.getClusterMap().findShard(hashPosition).shardId();
+    return router.getClusterMap().findShardId(hashPosition);
   }
 
   /** Returns a random hash position, if possible in a shard without a known outage. */

@@ -27,6 +27,7 @@ public final class ClusterMap implements Encodable {
   private final ShardInfo metadataShard;
   private final List<ShardInfo> dataShards;
   private final long[] rangeStarts;
+  private final int[] dataShardIds;
   private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
   private final Map<Integer, ShardInfo> shardsById = new HashMap<>();
 
@@ -69,6 +70,7 @@ public final class ClusterMap implements Encodable {
     this.metadataShard = metadataShard;
     this.dataShards = List.copyOf(dataShards);
     this.rangeStarts = dataShards.stream().mapToLong(shard -> shard.range().start()).toArray();
+    this.dataShardIds = dataShards.stream().mapToInt(ShardInfo::shardId).toArray();
     nodes.forEach(node -> nodesById.put(node.nodeId(), node));
     indexShard(metadataShard);
     long expectedStart = 0;
@@ -174,15 +176,24 @@ public final class ClusterMap implements Encodable {
 
   /** Returns the data shard that owns {@code hashPosition}. */
   public ShardInfo findShard(int hashPosition) {
+    return dataShards.get(findShardIndex(hashPosition));
+  }
+
+  /** Returns the id of {@link #findShard}, without a cache miss on the shard's object. */
+  public int findShardId(int hashPosition) {
+    return dataShardIds[findShardIndex(hashPosition)];
+  }
+
+  private int findShardIndex(int hashPosition) {
     long position = Integer.toUnsignedLong(hashPosition);
     // With ranges of equal size, this avoids the mispredicted branches of the search.
     int index = (int) ((position * rangeStarts.length) >>> Integer.SIZE);
     if (rangeStarts[index] <= position
         && (index + 1 == rangeStarts.length || position < rangeStarts[index + 1])) {
-      return dataShards.get(index);
+      return index;
     }
     index = Arrays.binarySearch(rangeStarts, position);
-    return dataShards.get(index >= 0 ? index : -index - 2);
+    return index >= 0 ? index : -index - 2;
   }
 
   @Override

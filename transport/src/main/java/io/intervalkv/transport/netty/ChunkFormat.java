@@ -58,6 +58,13 @@ final class ChunkFormat {
         .writeBytes(body, offset, length);
   }
 
+  /** Writes what precedes the body. The caller sets the size in the first 4 bytes afterwards. */
+  static void writeHeader(BinaryWriter writer, Type type, int connectionId) {
+    writer.writeInt(0);
+    writer.writeEnum(type);
+    writer.writeInt(connectionId);
+  }
+
   /** Returns the initial credit of one direction, to which the receiver also restores it. */
   static int getWindowBytes(Handshake.Purpose purpose, boolean isTowardAcceptor) {
     if (purpose != Handshake.Purpose.REQUESTS) {

@@ -4,7 +4,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import java.util.ArrayDeque;
 
-/** The encoded frames that a connection has not passed to its socket. Holds no buffer if empty. */
+/** The encoded frames that wait for credit or for their socket, or that exceed one chunk. */
 final class FrameQueue {
   private final BufferPool pool;
   private final ArrayDeque<BinaryWriter> buffers = new ArrayDeque<>(1);
@@ -15,6 +15,25 @@ final class FrameQueue {
     this.pool = pool;
   }
 
+  /** Takes over {@code buffer}, whose frames begin at {@code offset}. */
+  FrameQueue(BufferPool pool, BinaryWriter buffer, int offset) {
+    this(pool);
+    buffers.add(buffer);
+    headOffset = offset;
+    sizeBytes = buffer.getSize() - offset;
+  }
+
+  /** Writes {@code frame} with its header, and returns the size of both. */
+  static int encodeFrame(Encodable frame, BinaryWriter writer) {
+    int headerOffset = writer.getSize();
+    writer.writeInt(0);
+    frame.encode(writer);
+    int frameBytes = writer.getSize() - headerOffset;
+    // The receiver enforces the size limit, and tells this side when a frame exceeds it.
+    writer.setInt(headerOffset, frameBytes - WireFormat.HEADER_BYTES);
+    return frameBytes;
+  }
+
   void addFrame(Encodable frame) {
     BinaryWriter tail = buffers.peekLast();
     if (tail == null || tail.getSize() >= FrameDecoder.LARGE_FRAME_BYTES) {
@@ -23,8 +42,7 @@ final class FrameQueue {
     }
     int headerOffset = tail.getSize();
     try {
-      tail.writeInt(0);
-      frame.encode(tail);
+      sizeBytes += encodeFrame(frame, tail);
     } catch (Throwable error) {
       // The receiver would read the rest of this frame from the next one.
       tail.truncateBytes(headerOffset);
@@ -33,10 +51,6 @@ final class FrameQueue {
       }
       throw error;
     }
-    int frameBytes = tail.getSize() - headerOffset;
-    // The receiver enforces the size limit, and tells this side when a frame exceeds it.
-    tail.setInt(headerOffset, frameBytes - WireFormat.HEADER_BYTES);
-    sizeBytes += frameBytes;
   }
 
   long getSizeBytes() {
@@ -74,11 +88,5 @@ final class FrameQueue {
       pool.releaseWriter(buffers.removeLast());
       buffers.addLast(copy);
     }
-  }
-
-  void clear() {
-    buffers.clear();
-    headOffset = 0;
-    sizeBytes = 0;
   }
 }

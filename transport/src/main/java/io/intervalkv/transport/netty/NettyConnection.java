@@ -11,8 +11,6 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.diagnostics.Trace;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,7 +41,6 @@ final class NettyConnection
   private final Handshake handshake;
   private final RequestOrigin origin;
   private final @Nullable Acceptor acceptor;
-  private final FrameQueue queue;
   private final int receiveWindowBytes;
 
   /** Only one side may withhold credit for its own backlog, or else neither would ever drain. */
@@ -52,10 +49,11 @@ final class NettyConnection
   /** Taken from the {@link BufferPool} during a chunk, and while a frame is incomplete. */
   private @Nullable FrameDecoder decoder;
 
+  /** Null while all frames fit into the {@link ChunkBatch} of {@link #source}. */
+  private @Nullable FrameQueue queue;
+
   private @Nullable ConnectionListener listener;
 
-  /** The encoded traces of this iteration, which must share the write of their frames. */
-  private @Nullable List<byte[]> traces;
 
   private long sendCreditBytes;
   private int receiveCreditBytes;
@@ -87,7 +85,6 @@ final class NettyConnection
     this.handshake = handshake;
     this.origin = origin;
     this.acceptor = acceptor;
-    this.queue = new FrameQueue(loop.bufferPool);
     this.isServingRequests = acceptor != null && handshake.purpose() == Handshake.Purpose.REQUESTS;
     this.receiveWindowBytes = ChunkFormat.getWindowBytes(handshake.purpose(), acceptor != null);
     this.receiveCreditBytes = receiveWindowBytes;
@@ -108,20 +105,35 @@ final class NettyConnection
 
   @Override
   public void send(Encodable frame) {
-    if (!isClosed) {
+    if (isClosed) {
+      return;
+    }
+    if (queue == null && source.prepareBatch(this)) {
+      sendCreditBytes -= source.batch.addFrame(this, connectionId, frame, sendCreditBytes);
+      source.recordChunk(/* isUrgentChunk= */ false);
+    } else {
+      if (queue == null) {
+        queue = new FrameQueue(loop.bufferPool);
+      }
       queue.addFrame(frame);
+    }
+    if (queue != null || hasPendingReply) {
       requestFlush();
     }
+  }
+
+  void startQueue(FrameQueue newQueue) {
+    queue = newQueue;
+  }
+
+  private long getUnflushedBytes() {
+    return queue == null ? 0 : queue.getSizeBytes();
   }
 
   @Override
   public void sendTrace(Trace trace) {
     if (!isClosed) {
-      if (traces == null) {
-        traces = new ArrayList<>();
-      }
-      traces.add(TraceChunk.encodeBody(trace));
-      requestFlush();
+      source.addTrace(this, connectionId, TraceChunk.encodeBody(trace));
     }
   }
 
@@ -132,7 +144,7 @@ final class NettyConnection
 
   @Override
   public long getQueuedBytes() {
-    return isClosed ? 0 : queue.getSizeBytes() + output.getPipelineBytes();
+    return isClosed ? 0 : getUnflushedBytes() + output.getPipelineBytes();
   }
 
   @Override
@@ -156,13 +168,15 @@ final class NettyConnection
     if (isClosed) {
       return;
     }
-    requestFlush();
     try {
       switch (type) {
         case OPEN -> acceptConnection();
         case DATA -> {
           receiveData(body, offset, length);
           updatePendingReply();
+          if (hasLargeFrame || receiveWindowBytes - receiveCreditBytes >= receiveWindowBytes / 4) {
+            requestFlush();
+          }
         }
         case TRACE -> {
           Trace trace = TraceChunk.decodeBody(new BinaryReader(body, offset, length));
@@ -170,7 +184,10 @@ final class NettyConnection
             listener.handleTrace(trace);
           }
         }
-        case CREDIT -> sendCreditBytes += new BinaryReader(body, offset, length).readVarInt();
+        case CREDIT -> {
+          sendCreditBytes += new BinaryReader(body, offset, length).readVarInt();
+          requestFlush();
+        }
         case CLOSE -> {
           ChunkFormat.CloseReason reason =
               ChunkFormat.CloseReason.decode(new BinaryReader(body, offset, length));
@@ -206,6 +223,32 @@ final class NettyConnection
           length + " bytes exceed the credit of " + receiveCreditBytes + " bytes");
     }
     receiveCreditBytes -= length;
+    int handledBytes = decoder == null ? handleCompleteFrames(bytes, offset, length) : 0;
+    if (handledBytes < length && !isClosed) {
+      assembleFrames(bytes, offset + handledBytes, length - handledBytes);
+    }
+  }
+
+  /** Handles frames without a copy, up to the first incomplete one, and returns their size. */
+  private int handleCompleteFrames(byte[] bytes, int offset, int length) {
+    BinaryReader reader = new BinaryReader(bytes);
+    int handledBytes = 0;
+    while (!isClosed && length - handledBytes >= WireFormat.HEADER_BYTES) {
+      reader.selectRange(offset + handledBytes, length - handledBytes);
+      int payloadBytes = reader.readInt();
+      if (payloadBytes < 0 || payloadBytes > reader.getRemainingBytes()) {
+        break;
+      }
+      reader.selectRange(reader.getPosition(), payloadBytes);
+      handledBytes += WireFormat.HEADER_BYTES + payloadBytes;
+      if (listener != null) {
+        listener.handleFrame(reader);
+      }
+    }
+    return handledBytes;
+  }
+
+  private void assembleFrames(byte[] bytes, int offset, int length) {
     if (decoder == null) {
       decoder = loop.bufferPool.acquireDecoder();
     }
@@ -256,7 +299,6 @@ final class NettyConnection
     isFlushRequested = false;
     try {
       if (!isClosed) {
-        appendTraces();
         appendQueuedBytes();
         grantCredit();
       }
@@ -267,15 +309,18 @@ final class NettyConnection
     updatePendingReply();
   }
 
-  /** Causes no write: a trace without a frame waits for the next one. */
-  private void appendTraces() {
-    if (traces != null) {
-      traces.forEach(body -> output.appendTrace(connectionId, body));
-      traces = null;
+  private void appendQueuedBytes() {
+    FrameQueue frames = queue;
+    if (frames != null) {
+      source.flushBatch();
+      appendChunks(frames);
+    }
+    if (getUnflushedBytes() == 0) {
+      queue = null;
     }
   }
 
-  private void appendQueuedBytes() {
+  private void appendChunks(FrameQueue queue) {
     while (queue.getSizeBytes() > 0 && sendCreditBytes > 0) {
       int length =
           (int)
@@ -330,7 +375,7 @@ final class NettyConnection
   }
 
   private boolean isBacklogged() {
-    return (isServingRequests && queue.getSizeBytes() > MAX_REPLY_BACKLOG_BYTES)
+    return (isServingRequests && getUnflushedBytes() > MAX_REPLY_BACKLOG_BYTES)
         || (listener != null && listener.isBacklogged());
   }
 
@@ -403,7 +448,7 @@ final class NettyConnection
   }
 
   /** Closes the whole socket, because its output may end inside a chunk. */
-  private void failWithInternalError(Throwable error) {
+  void failWithInternalError(Throwable error) {
     String reason = "internal error: " + error;
     closeAndNotifyListener(notified -> notified.handleClose(reason, false));
     socket.loop.execute(() -> socket.failWithReason(reason));
@@ -425,6 +470,7 @@ final class NettyConnection
 
   private void sendClose(ChunkFormat.CloseReason reason) {
     if (!isClosed) {
+      source.flushBatch();
       appendQueuedBytes();
       output.appendChunk(ChunkFormat.Type.CLOSE, connectionId, reason);
       if (socket instanceof OpenedSocket opened) {
@@ -443,7 +489,7 @@ final class NettyConnection
     releaseLargeFrame();
     detachDecoder();
     updatePendingReply();
-    queue.clear();
+    queue = null;
     if (isOutputBlocked) {
       output.removeBlockedConnection(this);
     }

@@ -33,7 +33,7 @@ final class SocketOutput {
   private static final int MAX_QUEUED_BYTES = 4 * BULK_LIMIT_BYTES;
 
   /** A buffer up to this capacity is reused, which is cheaper than the allocator. */
-  private static final int MAX_SPARE_BYTES = 4 << 10;
+  private static final int MAX_SPARE_BYTES = 8 << 10;
 
   /** What a write waits for, until the limit of the {@link WriteScheduler}. */
   enum Batching {
@@ -131,6 +131,22 @@ final class SocketOutput {
     return true;
   }
 
+  /** Returns whether a {@link ChunkBatch} may begin, which would pass no waiting connection. */
+  synchronized boolean hasBatchCapacity() {
+    return getQueuedBytes() < BULK_LIMIT_BYTES;
+  }
+
+  /** Called after a loss of chunks, behind which a stream would be corrupt. */
+  synchronized void discardLaterChunks() {
+    isClosed = true;
+  }
+
+  synchronized void appendEncodedChunks(byte[] chunks, int length) {
+    if (!isClosed && length > 0) {
+      getPendingBuffer(length).writeBytes(chunks, 0, length);
+    }
+  }
+
   /** Calls {@link NettyConnection#resumeOutput} once the socket has capacity. */
   synchronized void addBlockedConnection(NettyConnection connection) {
     blockedConnections.add(connection);
@@ -151,7 +167,7 @@ final class SocketOutput {
 
   /** Appends a {@link TraceChunk}, unless the socket is congested. */
   synchronized void appendTrace(int connectionId, byte[] body) {
-    if (!isClosed && getQueuedBytes() < BULK_LIMIT_BYTES) {
+    if (!isClosed && getQueuedBytes() < DATA_LIMIT_BYTES + BULK_LIMIT_BYTES) {
       ByteBuf buffer = getPendingBuffer(body.length);
       ChunkFormat.writeChunk(buffer, ChunkFormat.Type.TRACE, connectionId, body, 0, body.length);
       traceOffsets.add(buffer.writerIndex() - body.length);
@@ -160,7 +176,7 @@ final class SocketOutput {
 
   private void recordTraceWrites(ByteBuf buffer) {
     while (!traceOffsets.isEmpty()) {
-      TraceChunk.recordWrite(buffer, traceOffsets.remove(traceOffsets.size() - 1));
+      TraceChunk.recordWrite(buffer, traceOffsets.remove(/* index */ traceOffsets.size() - 1));
     }
   }
 

@@ -132,8 +132,11 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
   private void forwardFrame(Encodable frame, Connection target) {
     long previousBytes = target.getQueuedBytes();
     target.send(frame);
-    forwardedBytes += Math.max(0, target.getQueuedBytes() - previousBytes);
-    backlog.recordFrame(this);
+    long queuedBytes = target.getQueuedBytes();
+    if (queuedBytes > previousBytes) {
+      forwardedBytes += queuedBytes - previousBytes;
+      backlog.recordFrame(this);
+    }
   }
 
   private final class NodeListener implements ConnectionListener {

@@ -1,5 +1,8 @@
 package io.intervalkv.transport.routing;
 
+import java.util.random.RandomGenerator;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.RequestOrigin;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** A request that has no result yet, and its copies that may still be answered. */
 final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   private static final int ENVELOPE_BYTES = 64;
+  private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** One replica's copy of the request. */
   static final class Copy {
@@ -31,7 +37,11 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
       this.next = next;
     }
 
-    boolean isLost() {
+    boolean isInFlight(long nowNanos) {
+      return !isLost() && nowNanos < resendNanos;
+    }
+
+    private boolean isLost() {
       return closeCount != channel.getCloseCount();
     }
   }
@@ -55,7 +65,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   /** The end of the backoff after {@code QUEUE_FULL} or {@code LOG_BACKLOG}. */
   long earliestSendNanos;
 
-  long overloadBackoffNanos;
+  private long overloadBackoffNanos = MIN_OVERLOAD_BACKOFF_NANOS;
 
   /** A leader's last refusal, which the replies to other requests do not outdate. */
   Reply.@Nullable Failure lastRefusal;
@@ -136,8 +146,51 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
     return copy;
   }
 
+  boolean hasCopyInFlight(RequestChannel channel, long nowNanos) {
+    Copy copy = findCopy(channel);
+    return copy != null && copy.isInFlight(nowNanos);
+  }
+
+  RequestFrame createFrame(int shardId, long mapEpoch, int unreachableEndpoint, long nowNanos) {
+    return new RequestFrame(
+        requestId,
+        shardId,
+        mapEpoch,
+        request,
+        unreachableEndpoint,
+        restoreRunId,
+        Math.max(1, Math.min((deadlineNanos - nowNanos) / 1000, Integer.MAX_VALUE)),
+        priority,
+        assertedOrigin);
+  }
+
+  /** Records that a copy was sent on {@code channel}, and returns when to repeat it. */
+  long recordCopy(RequestChannel channel, long expectedDelayNanos, long nowNanos) {
+    Copy copy = findCopy(channel);
+    if (copy == null || copy.isLost()) {
+      copy = addCopy(channel, nowNanos);
+    }
+    // A repetition on one connection only helps if the node dropped the request, which is rare.
+    // The delay triples each time, so that a slow leader gets few duplicates.
+    long delayNanos = Math.max(MIN_RESEND_DELAY_NANOS, 4 * expectedDelayNanos);
+    copy.resendNanos =
+        nowNanos + getMaxQueueNanos() + Math.max(delayNanos, 2 * (nowNanos - copy.firstSendNanos));
+    return copy.resendNanos;
+  }
+
+  /** Records the leader's refusal, and returns when to send the request again. */
+  long recordRefusal(Reply.Failure failure, RandomGenerator random, long nowNanos) {
+    lastRefusal = failure;
+    if (failure.code() == ErrorCode.WAIT_EXPIRED) {
+      return nowNanos;
+    }
+    earliestSendNanos = nowNanos + random.nextLong(overloadBackoffNanos / 2, overloadBackoffNanos);
+    overloadBackoffNanos = Math.min(overloadBackoffNanos * 2, MAX_OVERLOAD_BACKOFF_NANOS);
+    return earliestSendNanos;
+  }
+
   /** Records a copy on the current connection of {@code channel}, in place of any earlier one. */
-  Copy addCopy(RequestChannel channel, long nowNanos) {
+  private Copy addCopy(RequestChannel channel, long nowNanos) {
     removeCopy(channel);
     Copy copy = new Copy(channel, firstCopy);
     copy.closeCount = channel.getCloseCount();

@@ -17,6 +17,8 @@ final class ServerClock {
   /** An id may be this much too old without risk, since its outcome is kept for 24 hours. */
   private static final long MAX_ID_LAG_MICROS = TimeUnit.HOURS.toMicros(1);
 
+  private static final long MIN_SAMPLE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
   private final EventLoop loop;
 
   /** The highest recent report minus the monotonic time {@link #offsetNanos} of its arrival. */
@@ -48,8 +50,11 @@ final class ServerClock {
       offsetMicros = newOffsetMicros;
       offsetNanos = nowNanos;
     }
-    latestSampleWallMicros = loop.getWallClockMicros();
-    latestSampleNanos = nowNanos;
+    // The replies of one packet share one read of the wall clock.
+    if (latestSampleNanos == 0 || nowNanos - latestSampleNanos >= MIN_SAMPLE_INTERVAL_NANOS) {
+      latestSampleWallMicros = loop.getWallClockMicros();
+      latestSampleNanos = nowNanos;
+    }
   }
 
   boolean hasRecentSample() {

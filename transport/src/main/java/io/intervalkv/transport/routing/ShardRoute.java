@@ -17,33 +17,23 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The presumed leader and the pending requests of one shard.
+ * Sends the requests of one shard to its presumed leader. {@link RouteRequests} times their expiry,
+ * {@link PendingRequest} their repetition, and {@link SearchRounds} the search.
  *
  * <p>Requests go to the presumed leader only. While there is none, or it is silent, a <em>search
  * round</em> periodically sends one request to the other replicas too. Their hints or their reply
  * move all pending requests. So a failure costs one extra request per round, whatever the load.
  */
 final class ShardRoute {
-  private static final long MIN_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long MIN_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A leader may have received one-way requests this long before its last reply, and lost them. */
   private static final long REPLICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Applies while all requests may be queued for intents, which explains the leader's silence. */
-  private static final long MAX_QUEUED_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-
-  // In an outage some request is always due, and a scan in each sweep would saturate the loop.
-  private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MIN_OUTAGE_REQUEST_COUNT = 256;
-  private static final long OUTAGE_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final int shardId;
   private final LatencyEstimator latency;
-  private final IntrusiveList<PendingRequest> requests = new IntrusiveList<>();
+  private final RouteRequests requests = new RouteRequests();
+  private final SearchRounds search = new SearchRounds();
   private final RecentOneWayRequests oneWayRequests = new RecentOneWayRequests();
   private final LeaderBypass bypass = new LeaderBypass();
   private List<RequestChannel> mapReplicas;
@@ -52,7 +42,6 @@ final class ShardRoute {
   private List<RequestChannel> replicas;
 
   private long mapEpoch;
-  private long pendingBytes;
 
   private @Nullable RequestChannel leader;
   private RequestChannel lastLeader;
@@ -65,7 +54,6 @@ final class ShardRoute {
   /** One hint is followed per reply or search round, so cyclic hints cannot cause a storm. */
   private boolean canFollowHint = true;
 
-  private long lastSearchNanos;
 
   /** Whether the shard was unavailable when its last request expired. */
   private boolean wasUnavailable;
@@ -73,20 +61,6 @@ final class ShardRoute {
   /** Whether the {@link SweepTimer} lists this route. */
   boolean isActive;
 
-  /** Not above {@link #findMinQueueNanos}, and exact after a sweep that could have searched. */
-  private long minQueueNanos;
-
-  /** No request needs to be sent or expired before this time. */
-  private long nextScanNanos = Long.MAX_VALUE;
-
-  /** Postpones {@link #nextScanNanos} during an outage. */
-  private long minScanNanos;
-
-  /** The requests whose deadline precedes {@link #minScanNanos}. They expire without a scan. */
-  private final TreeSet<PendingRequest> expiringRequests =
-      new TreeSet<>(
-          Comparator.<PendingRequest>comparingLong(request -> request.deadlineNanos)
-              .thenComparingLong(request -> request.requestId));
 
   private Reply.@Nullable Failure lastFailure;
 
@@ -127,7 +101,7 @@ final class ShardRoute {
   /** Returns how long the pending requests may take on a healthy leader. */
   long getExpectedDelayNanos() {
     // Without the limit, a backlog behind a failed leader would keep postponing the search.
-    return latency.getExpectedDelayNanos(Math.min(pendingBytes, Limits.MAX_FRAME_BYTES));
+    return latency.getExpectedDelayNanos(Math.min(requests.getSizeBytes(), Limits.MAX_FRAME_BYTES));
   }
 
   /** Moves the pending requests at once if the presumed leader is no longer a replica. */
@@ -144,7 +118,7 @@ final class ShardRoute {
       bypass.stopRelaying();
       changeLeader(replicas.get(0), nowNanos);
     } else if (leader == null) {
-      lastSearchNanos = 0;
+      search.resetInterval();
       searchIfDue(nowNanos);
     }
   }
@@ -167,14 +141,8 @@ final class ShardRoute {
     if (silenceStartNanos == 0) {
       silenceStartNanos = nowNanos;
     }
-    if (requests.isEmpty()) {
-      nextScanNanos = Long.MAX_VALUE;
-      minQueueNanos = Long.MAX_VALUE;
-    }
-    minQueueNanos = Math.min(minQueueNanos, getSearchDelayNanos(request));
-    requests.addLast(request);
-    pendingBytes += request.sizeBytes;
-    scheduleExpiry(request);
+    search.recordRequest(request, /* isOnlyRequest= */ requests.isEmpty());
+    requests.addRequest(request);
     if (leader != null) {
       sendToLeader(request, leader, nowNanos);
     }
@@ -184,22 +152,7 @@ final class ShardRoute {
   }
 
   void limitDeadline(PendingRequest request, long maxDeadlineNanos) {
-    expiringRequests.remove(request);
-    request.deadlineNanos = Math.min(request.deadlineNanos, maxDeadlineNanos);
-    scheduleExpiry(request);
-  }
-
-  private void scheduleExpiry(PendingRequest request) {
-    nextScanNanos = Math.min(nextScanNanos, request.deadlineNanos);
-    if (request.deadlineNanos < minScanNanos) {
-      expiringRequests.add(request);
-    }
-  }
-
-  private void removeRequest(PendingRequest request) {
-    request.removeFromList();
-    expiringRequests.remove(request);
-    pendingBytes -= request.sizeBytes;
+    requests.limitDeadline(request, maxDeadlineNanos);
   }
 
   void sendOneWay(Request request, long nowNanos) {
@@ -214,7 +167,7 @@ final class ShardRoute {
   /** Removes {@code request}, which {@code source} answered with a final reply. */
   void completeRequest(
       PendingRequest request, RequestChannel source, boolean isFromLeader, long nowNanos) {
-    removeRequest(request);
+    requests.removeRequest(request);
     recordReply(nowNanos);
     Copy copy = request.findCopy(source);
     if (copy == null || !isFromLeader) {
@@ -229,7 +182,7 @@ final class ShardRoute {
     // A late reply of a former leader must not move the requests back to it.
     if (source != leader && (leader == null || copy.firstSendNanos >= leaderChangeNanos)) {
       changeLeader(source, nowNanos);
-    } else if (nowNanos - lastSearchNanos < MAX_SEARCH_INTERVAL_NANOS) {
+    } else if (search.hasRecentRound(nowNanos)) {
       continueSearch(request, nowNanos);
     }
   }
@@ -240,7 +193,7 @@ final class ShardRoute {
    */
   private void continueSearch(PendingRequest completedRequest, long nowNanos) {
     for (RequestChannel replica : replicas) {
-      if (replica != leader && isCopyInFlight(completedRequest.findCopy(replica), nowNanos)) {
+      if (replica != leader && completedRequest.hasCopyInFlight(replica, nowNanos)) {
         sendSearchRequest(replica, nowNanos);
       }
     }
@@ -278,7 +231,7 @@ final class ShardRoute {
     }
     if (hinted != null
         && bypass.startIfUnreachable(
-            hinted, getExpectedDelayNanos(), requests.getSize(), nowNanos)) {
+            hinted, getExpectedDelayNanos(), requests.getCount(), nowNanos)) {
       canFollowHint = false;
       changeLeader(source, nowNanos);
     } else if (hinted != null && hinted != leader && !hinted.isBackingOff(nowNanos)) {
@@ -301,16 +254,9 @@ final class ShardRoute {
       return;
     }
     request.removeCopy(source);
-    if (source == leader && failure.code() == ErrorCode.WAIT_EXPIRED) {
-      request.lastRefusal = failure;
-      nextScanNanos = nowNanos;
-    } else if (source == leader) {
-      request.lastRefusal = failure;
-      // The silence continues: a former leader that stays overloaded must not end the search.
-      long backoffNanos = Math.max(request.overloadBackoffNanos, MIN_OVERLOAD_BACKOFF_NANOS);
-      request.earliestSendNanos = nowNanos + random.nextLong(backoffNanos / 2, backoffNanos);
-      request.overloadBackoffNanos = Math.min(backoffNanos * 2, MAX_OVERLOAD_BACKOFF_NANOS);
-      nextScanNanos = Math.min(nextScanNanos, request.earliestSendNanos);
+    // The silence continues: a former leader that stays overloaded must not end the search.
+    if (source == leader) {
+      requests.scheduleScan(request.recordRefusal(failure, random, nowNanos));
     }
     lastFailure = failure;
   }
@@ -318,48 +264,29 @@ final class ShardRoute {
   void handleClose(RequestChannel channel, long nowNanos) {
     if (channel == leader) {
       leader = null;
-      lastSearchNanos = 0;
+      search.resetInterval();
       searchIfDue(nowNanos);
     }
   }
 
   /** Returns the time before which a sweep has nothing to do. */
   long getSweepDueNanos() {
-    if (requests.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    long dueNanos =
-        expiringRequests.isEmpty()
-            ? Math.max(nextScanNanos, minScanNanos)
-            : expiringRequests.first().deadlineNanos;
-    return Math.min(dueNanos, computeSearchDueNanos());
+    return requests.isEmpty()
+        ? Long.MAX_VALUE
+        : Math.min(requests.getSweepDueNanos(), computeSearchDueNanos());
   }
 
   /** Sends what is due, and moves requests whose deadline has passed to {@code expiredRequests}. */
   void sweepRequests(long nowNanos, List<PendingRequest> expiredRequests) {
-    while (!expiringRequests.isEmpty() && nowNanos >= expiringRequests.first().deadlineNanos) {
-      PendingRequest request = expiringRequests.first();
-      removeRequest(request);
-      expiredRequests.add(request);
-    }
-    if (nowNanos >= Math.max(nextScanNanos, minScanNanos)) {
-      if (requests.getSize() > MIN_OUTAGE_REQUEST_COUNT
-          && getSilenceNanos(nowNanos) > MIN_OUTAGE_NANOS) {
-        minScanNanos = nowNanos + OUTAGE_SCAN_INTERVAL_NANOS;
-      }
-      nextScanNanos = Long.MAX_VALUE;
-      for (PendingRequest request : requests) {
-        if (nowNanos >= request.deadlineNanos) {
-          removeRequest(request);
-          expiredRequests.add(request);
-          continue;
-        }
-        scheduleExpiry(request);
-        if (leader != null) {
-          sendToLeader(request, leader, nowNanos);
-        }
-      }
-    }
+    requests.sweepRequests(
+        nowNanos,
+        getSilenceNanos(nowNanos),
+        expiredRequests,
+        request -> {
+          if (leader != null) {
+            sendToLeader(request, leader, nowNanos);
+          }
+        });
     searchIfDue(nowNanos);
   }
 
@@ -372,7 +299,7 @@ final class ShardRoute {
   List<PendingRequest> removeAllRequests() {
     List<PendingRequest> removed = new ArrayList<>();
     requests.forEach(removed::add);
-    removed.forEach(this::removeRequest);
+    removed.forEach(requests::removeRequest);
     return removed;
   }
 
@@ -404,8 +331,7 @@ final class ShardRoute {
 
   private void recordReply(long nowNanos) {
     lastReplyNanos = nowNanos;
-    minScanNanos = 0;
-    expiringRequests.clear();
+    requests.endOutage();
     wasUnavailable = false;
     silenceStartNanos = requests.isEmpty() ? 0 : nowNanos;
     canFollowHint = true;
@@ -426,29 +352,21 @@ final class ShardRoute {
     }
   }
 
-  /** The interval between two search rounds grows with the silence. */
   private long computeSearchDueNanos() {
-    long intervalNanos =
-        Math.min(
-            Math.max((lastSearchNanos - silenceStartNanos) / 3, MIN_SEARCH_INTERVAL_NANOS),
-            MAX_SEARCH_INTERVAL_NANOS);
-    long dueNanos = lastSearchNanos == 0 ? 0 : lastSearchNanos + intervalNanos;
     return leader == null
-        ? dueNanos
-        : Math.max(
-            dueNanos,
-            Math.max(silenceStartNanos + getExpectedDelayNanos(), lastSearchNanos) + minQueueNanos);
+        ? search.computeDueNanos(silenceStartNanos)
+        : search.computeDueNanos(silenceStartNanos, getExpectedDelayNanos());
   }
 
   private void searchIfDue(long nowNanos) {
     if (requests.isEmpty() || nowNanos < computeSearchDueNanos()) {
       return;
     }
-    minQueueNanos = findMinQueueNanos();
+    search.updateQueueDelay(requests);
     if (nowNanos < computeSearchDueNanos()) {
       return;
     }
-    lastSearchNanos = nowNanos;
+    search.recordRound(nowNanos);
     canFollowHint = true;
     for (RequestChannel replica : replicas) {
       sendSearchRequest(replica, nowNanos);
@@ -456,40 +374,10 @@ final class ShardRoute {
   }
 
   private void sendSearchRequest(RequestChannel replica, long nowNanos) {
-    PendingRequest request = replica == leader ? null : selectSearchRequest(replica, nowNanos);
+    PendingRequest request = replica == leader ? null : SearchRounds.selectRequest(requests, replica, nowNanos);
     if (request != null) {
       sendCopy(request, replica, nowNanos);
     }
-  }
-
-  /** Returns for how long waits for intents can explain the silence of the leader. */
-  private long findMinQueueNanos() {
-    long queueNanos = Long.MAX_VALUE;
-    for (PendingRequest request : requests) {
-      queueNanos = Math.min(queueNanos, getSearchDelayNanos(request));
-      if (queueNanos == 0) {
-        break;
-      }
-    }
-    return queueNanos;
-  }
-
-  private static long getSearchDelayNanos(PendingRequest request) {
-    return request.request instanceof Request.Reserve
-        ? request.getMaxQueueNanos()
-        : Math.min(request.getMaxQueueNanos(), MAX_QUEUED_SEARCH_DELAY_NANOS);
-  }
-
-  /** Returns the latest of the smallest requests that {@code replica} is not working on. */
-  private @Nullable PendingRequest selectSearchRequest(RequestChannel replica, long nowNanos) {
-    PendingRequest smallest = null;
-    for (PendingRequest request : requests) {
-      if ((smallest == null || request.sizeBytes <= smallest.sizeBytes)
-          && !isCopyInFlight(request.findCopy(replica), nowNanos)) {
-        smallest = request;
-      }
-    }
-    return smallest;
   }
 
   private void sendToLeader(PendingRequest request, RequestChannel target, long nowNanos) {
@@ -497,7 +385,7 @@ final class ShardRoute {
         nowNanos < request.earliestSendNanos
             ? request.earliestSendNanos
             : sendCopy(request, target, nowNanos);
-    nextScanNanos = Math.min(nextScanNanos, dueNanos);
+    requests.scheduleScan(dueNanos);
     if (target.isBackingOff(nowNanos)) {
       leader = null;
     }
@@ -506,44 +394,21 @@ final class ShardRoute {
   /** Sends a copy unless {@code target} has one, and returns when to try again. */
   private long sendCopy(PendingRequest request, RequestChannel target, long nowNanos) {
     Copy copy = request.findCopy(target);
-    if (copy != null && isCopyInFlight(copy, nowNanos)) {
+    if (copy != null && copy.isInFlight(nowNanos)) {
       return copy.resendNanos;
     }
     int closeCount = target.getCloseCount();
     // A request is relayed at most once, so relays form no cycle.
     boolean mayRelay = target == leader && request.assertedOrigin == null;
+    int unreachableEndpoint = mayRelay ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE;
     if (!target.trySend(
-        new RequestFrame(
-            request.requestId,
-            shardId,
-            mapEpoch,
-            request.request,
-            mayRelay ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE,
-            request.restoreRunId,
-            Math.max(1, Math.min((request.deadlineNanos - nowNanos) / 1000, Integer.MAX_VALUE)),
-            request.priority,
-            request.assertedOrigin),
-        nowNanos)) {
+        request.createFrame(shardId, mapEpoch, unreachableEndpoint, nowNanos), nowNanos)) {
       return nowNanos;
     }
     request.traceCopy(target, nowNanos);
     if (closeCount != target.getCloseCount()) {
-      nextScanNanos = nowNanos; // The channel replaced a silent connection, with all its copies.
+      requests.scheduleScan(nowNanos); // The channel replaced a silent connection, with all its copies.
     }
-    if (copy == null || copy.isLost()) {
-      copy = request.addCopy(target, nowNanos);
-    }
-    // A repetition on one connection only helps if the node dropped the request, which is rare.
-    // The delay triples each time, so that a slow leader gets few duplicates.
-    long delayNanos = Math.max(MIN_RESEND_DELAY_NANOS, 4 * getExpectedDelayNanos());
-    copy.resendNanos =
-        nowNanos
-            + request.getMaxQueueNanos()
-            + Math.max(delayNanos, 2 * (nowNanos - copy.firstSendNanos));
-    return copy.resendNanos;
-  }
-
-  private static boolean isCopyInFlight(@Nullable Copy copy, long nowNanos) {
-    return copy != null && !copy.isLost() && nowNanos < copy.resendNanos;
+    return request.recordCopy(target, getExpectedDelayNanos(), nowNanos);
   }
 }

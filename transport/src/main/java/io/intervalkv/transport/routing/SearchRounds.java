@@ -1,0 +1,83 @@
+package io.intervalkv.transport.routing;
+
+import io.intervalkv.protocol.message.Request;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a {@link ShardRoute} asks the other replicas for its leader, and with what. */
+final class SearchRounds {
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Applies while all requests may be queued for intents, which explains the leader's silence. */
+  private static final long MAX_QUEUED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
+  private long lastRoundNanos;
+
+  /** Not above the delay of any request, and exact after {@link #updateQueueDelay}. */
+  private long minQueueNanos;
+
+  void recordRequest(PendingRequest request, boolean isOnlyRequest) {
+    long queueNanos = getQueueDelayNanos(request);
+    minQueueNanos = isOnlyRequest ? queueNanos : Math.min(minQueueNanos, queueNanos);
+  }
+
+  /** Computes for how long waits for intents can explain the silence of the leader. */
+  void updateQueueDelay(RouteRequests requests) {
+    minQueueNanos = Long.MAX_VALUE;
+    for (PendingRequest request : requests) {
+      minQueueNanos = Math.min(minQueueNanos, getQueueDelayNanos(request));
+      if (minQueueNanos == 0) {
+        break;
+      }
+    }
+  }
+
+  void recordRound(long nowNanos) {
+    lastRoundNanos = nowNanos;
+  }
+
+  /** Lets the next round start without an interval. */
+  void resetInterval() {
+    lastRoundNanos = 0;
+  }
+
+  boolean hasRecentRound(long nowNanos) {
+    return nowNanos - lastRoundNanos < MAX_INTERVAL_NANOS;
+  }
+
+  /** Returns the time of the next round without a leader. The interval grows with the silence. */
+  long computeDueNanos(long silenceStartNanos) {
+    long intervalNanos =
+        Math.min(
+            Math.max((lastRoundNanos - silenceStartNanos) / 3, MIN_INTERVAL_NANOS),
+            MAX_INTERVAL_NANOS);
+    return lastRoundNanos == 0 ? 0 : lastRoundNanos + intervalNanos;
+  }
+
+  /** Returns the time of the next round while a presumed leader has time to answer. */
+  long computeDueNanos(long silenceStartNanos, long expectedDelayNanos) {
+    return Math.max(
+        computeDueNanos(silenceStartNanos),
+        Math.max(silenceStartNanos + expectedDelayNanos, lastRoundNanos) + minQueueNanos);
+  }
+
+  /** Returns the latest of the smallest requests that {@code replica} is not working on. */
+  static @Nullable PendingRequest selectRequest(
+      RouteRequests requests, RequestChannel replica, long nowNanos) {
+    PendingRequest smallest = null;
+    for (PendingRequest request : requests) {
+      if ((smallest == null || request.sizeBytes <= smallest.sizeBytes)
+          && !request.hasCopyInFlight(replica, nowNanos)) {
+        smallest = request;
+      }
+    }
+    return smallest;
+  }
+
+  private static long getQueueDelayNanos(PendingRequest request) {
+    return request.request instanceof Request.Reserve
+        ? request.getMaxQueueNanos()
+        : Math.min(request.getMaxQueueNanos(), MAX_QUEUED_DELAY_NANOS);
+  }
+}
