@@ -306,7 +306,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     ioLoop.terminationFuture().awaitUninterruptibly();
   }
 
-  IoEventLoop getIoLoop() {
+  io.netty.channel.EventLoop getIoLoop() {
     return ioLoop;
   }
 
