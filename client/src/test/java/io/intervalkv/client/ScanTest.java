@@ -66,6 +66,33 @@ class ScanTest extends ScriptedSessionFixture {
         .isEqualTo(Request.Read.LATEST);
   }
 
+  @Test
+  void readsNoRowAgainThatItHasReturnedAndDeletedButValidatesIt() {
+    for (int sort = 1; sort <= 3; sort++) {
+      var page = transaction.scanAsync(QUERY.withLimit(1));
+      Request.Scan request = answerScan(List.of(createRow(sort, 6)), createKey(sort), 6, 20);
+      assertThat(request.range().contains(createKey(sort - 1))).isEqualTo(sort == 1);
+      assertThat(request.maxRowCount()).isEqualTo(1);
+      assertThat(getResult(page).rows()).map(VersionedValue::key).containsExactly(createKey(sort));
+      transaction.delete(createKey(sort));
+    }
+    transaction.put(createKey(2), VALUE);
+    var page = transaction.scanAsync(QUERY.withLimit(2));
+    answerScan(List.of(createRow(4, 6)), null, 6, 20);
+    assertThat(getResult(page).rows())
+        .map(VersionedValue::key)
+        .containsExactly(createKey(2), createKey(4));
+
+    var result = transaction.commitAsync();
+
+    List<ScanAccess> scans = answerState(Request.Prepare.class, 1, createVote(30)).scans();
+    for (int sort = 0; sort <= 5; sort++) {
+      Key key = createKey(sort);
+      assertThat(scans).filteredOn(scan -> scan.range().contains(key)).hasSize(1);
+    }
+    assertThat(getResult(result)).isEqualTo(new CommitResult.Committed(30));
+  }
+
   private long findRequestVersion(ScanQuery query) {
     loop.advanceMillis(2);
     var page = transaction.scanAsync(query);

@@ -31,6 +31,14 @@ public interface Connection {
   /** Returns the bytes that were sent but that the socket has not accepted yet. */
   long getQueuedBytes();
 
+  /**
+   * Returns the monotonic time at which a part of a large frame was last sent or received, or 0. On
+   * a slow link, that is the only sign of progress for seconds.
+   */
+  default long getProgressNanos() {
+    return 0;
+  }
+
   /** Returns the other side, or the session on whose behalf a proxy has connected. */
   RequestOrigin getOrigin();
 

@@ -329,6 +329,7 @@ final class ConsistentReader {
       scan.isRepetition =
           scans.stream().anyMatch(other -> other.isRequested && other.hasRangeOf(scan));
       scan.isRequested = true;
+      scan.skipOverwrittenRows(scans);
       sendScan(scan, scan.selectVersion(scans));
     }
   }

@@ -29,15 +29,13 @@ record RangeResult(
     long validFrom,
     long validThrough) {
 
-  ScanRange getCoveredRange(ScanQuery query) {
-    return lastKey == null
-        ? query.range()
-        : query.range().getPartThrough(lastKey, query.isReverse());
+  ScanRange getCoveredPart(ScanRange range, boolean isReverse) {
+    return lastKey == null ? range : range.getPartThrough(lastKey, isReverse);
   }
 
   /** Merges a transaction's own writes into the rows, and applies the limit of {@code query}. */
   ScanPage createPage(ScanQuery query, Map<Key, BufferedWrite> writesByKey) {
-    ScanRange coveredRange = getCoveredRange(query);
+    ScanRange coveredRange = getCoveredPart(query.range(), query.isReverse());
     Comparator<Key> order =
         query.isReverse() ? Comparator.reverseOrder() : Comparator.naturalOrder();
     ArrayDeque<Key> writtenKeys =

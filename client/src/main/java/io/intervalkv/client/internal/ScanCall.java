@@ -32,9 +32,14 @@ final class ScanCall extends PendingCall<ScanPage> {
 
   private List<ScanRange> observedPageRanges = List.of();
   private List<RowVersion> observedRows = List.of();
+
+  /** The range of the query, without a beginning whose stored rows the attempt has overwritten. */
+  private ScanRange requestedRange;
+
+  /** The part of {@link #requestedRange} that the observed pages cover. */
   private ScanRange coveredRange;
 
-  /** The part of {@link #coveredRange} that the page returned; null until it is observed. */
+  /** The part of the query's range that the page returned; null until it is observed. */
   private @Nullable ScanRange returnedRange;
 
   private long validFrom;
@@ -44,6 +49,7 @@ final class ScanCall extends PendingCall<ScanPage> {
     this.query = query;
     this.writesByKey = writesByKey;
     this.accesses = accesses;
+    this.requestedRange = query.range();
     this.coveredRange = query.range();
   }
 
@@ -78,6 +84,39 @@ final class ScanCall extends PendingCall<ScanPage> {
     return Request.Read.LATEST;
   }
 
+  /**
+   * Skips the first stored rows if {@code earlierScans} have returned them, and the attempt has
+   * overwritten them since. Those scans keep validating that part. Otherwise a transaction that
+   * pops a queue would read all of its own deletes again for each row.
+   */
+  void skipOverwrittenRows(List<ScanCall> earlierScans) {
+    if (!writesByKey.isEmpty()) {
+      earlierScans.stream()
+          .filter(scan -> scan.query.isReverse() == query.isReverse())
+          .forEach(this::skipOverwrittenRowsOf);
+    }
+  }
+
+  private void skipOverwrittenRowsOf(ScanCall scan) {
+    for (RowVersion row : scan.observedRows) {
+      if (!requestedRange.contains(row.key())) {
+        continue;
+      }
+      BufferedWrite write = writesByKey.get(row.key());
+      ScanRange skippedRange = requestedRange.getPartThrough(row.key(), query.isReverse());
+      ScanRange rest = requestedRange.getPartAfter(row.key(), query.isReverse());
+      if (write == null
+          || !write.isOverwrite()
+          || rest.isEmpty()
+          || scan.returnedRange == null
+          || !scan.returnedRange.containsRange(skippedRange)
+          || !scan.coveredRange.containsRange(skippedRange)) {
+        return;
+      }
+      requestedRange = rest;
+    }
+  }
+
   /** Returns the request for the first rows, or, once they are observed, for the covered range. */
   RangeRead createRead(ReadScope scope, long atVersion) {
     if (isObserved()) {
@@ -91,12 +130,13 @@ final class ScanCall extends PendingCall<ScanPage> {
           /* isSizeLimited= */ false);
     }
     int deleteCount = 0;
-    for (BufferedWrite write : writesByKey.values()) {
-      deleteCount += write.isOverwrite() && write.value() == null ? 1 : 0;
+    for (Map.Entry<Key, BufferedWrite> entry : writesByKey.entrySet()) {
+      boolean isDelete = entry.getValue().isOverwrite() && entry.getValue().value() == null;
+      deleteCount += isDelete && requestedRange.contains(entry.getKey()) ? 1 : 0;
     }
     return new RangeRead(
         scope,
-        query.range(),
+        requestedRange,
         query.isReverse(),
         atVersion,
         query.limit() + deleteCount,
@@ -149,14 +189,14 @@ final class ScanCall extends PendingCall<ScanPage> {
     accesses.addPages(rangeResult.pageRanges(), isRepetition);
     observedPageRanges = rangeResult.pageRanges();
     observedRows = listVersions(rangeResult);
-    coveredRange = rangeResult.getCoveredRange(query);
+    coveredRange = rangeResult.getCoveredPart(requestedRange, query.isReverse());
     ScanPage page = rangeResult.createPage(query, ownWrites);
     returnedRange =
         page.continuation().isPresent() && page.rows().size() == query.limit()
             ? query
                 .range()
                 .getPartThrough(page.rows().get(query.limit() - 1).key(), query.isReverse())
-            : coveredRange;
+            : rangeResult.getCoveredPart(query.range(), query.isReverse());
     return page;
   }
 

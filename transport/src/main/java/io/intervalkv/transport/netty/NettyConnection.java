@@ -54,7 +54,7 @@ final class NettyConnection
 
   private @Nullable ConnectionListener listener;
 
-
+  private long progressNanos;
   private long sendCreditBytes;
   private int receiveCreditBytes;
   private boolean isClosed;
@@ -145,6 +145,11 @@ final class NettyConnection
   @Override
   public long getQueuedBytes() {
     return isClosed ? 0 : getUnflushedBytes() + output.getPipelineBytes();
+  }
+
+  @Override
+  public long getProgressNanos() {
+    return progressNanos;
   }
 
   @Override
@@ -249,6 +254,7 @@ final class NettyConnection
   }
 
   private void assembleFrames(byte[] bytes, int offset, int length) {
+    progressNanos = loop.getMonotonicNanos();
     if (decoder == null) {
       decoder = loop.bufferPool.acquireDecoder();
     }
@@ -337,6 +343,7 @@ final class NettyConnection
       }
       queue.removeBytes(length);
       sendCreditBytes -= length;
+      progressNanos = loop.getMonotonicNanos();
       source.recordChunk(/* isUrgentChunk= */ queue.getSizeBytes() > 0);
     }
     queue.trimTail();

@@ -1,9 +1,9 @@
 package io.intervalkv.transport.netty;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections of one socket and one loop, whose frames become ready together. Confined to that
@@ -24,6 +24,7 @@ final class OutputSource extends ReplyBarrier.Party {
 
   /** Each appends a trace, which must share the write of its frames. */
   private @Nullable List<Runnable> traceAppenders;
+
   private int pendingConnectionCount;
   private boolean isChanged;
   private boolean hasAppended;

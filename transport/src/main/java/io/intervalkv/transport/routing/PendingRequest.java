@@ -1,26 +1,27 @@
 package io.intervalkv.transport.routing;
 
-import java.util.random.RandomGenerator;
-import io.intervalkv.protocol.message.ErrorCode;
-import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.RequestOrigin;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.transport.diagnostics.Stage;
 import io.intervalkv.transport.diagnostics.Trace;
 import io.intervalkv.transport.diagnostics.TransactionTrace;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A request that has no result yet, and its copies that may still be answered. */
 final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   private static final int ENVELOPE_BYTES = 64;
   private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long TRANSFER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -29,7 +30,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
     final RequestChannel channel;
     int closeCount;
     long firstSendNanos;
-    long resendNanos;
+    private long resendNanos;
     private @Nullable Copy next;
 
     private Copy(RequestChannel channel, @Nullable Copy next) {
@@ -38,7 +39,15 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
     }
 
     boolean isInFlight(long nowNanos) {
-      return !isLost() && nowNanos < resendNanos;
+      return !isLost() && nowNanos < getResendNanos();
+    }
+
+    /** The request or its reply may be the large frame in transfer, or wait behind it. */
+    long getResendNanos() {
+      long progressNanos = channel.getProgressNanos();
+      return progressNanos == 0
+          ? resendNanos
+          : Math.max(resendNanos, progressNanos + TRANSFER_DELAY_NANOS);
     }
 
     private boolean isLost() {

@@ -41,6 +41,11 @@ final class RequestChannel {
   private final EndpointLoad load = new EndpointLoad();
   private final LeaderContradiction contradiction = new LeaderContradiction();
   private @Nullable Connection connection;
+
+  /** A replaced connection that may only be slow. Its replies count until its requests expire. */
+  private @Nullable Connection retiredConnection;
+
+  private long maxDeadlineNanos;
   private int closeCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long reconnectNanos;
@@ -111,8 +116,11 @@ final class RequestChannel {
 
   /** Returns false, and sends nothing, during the backoff or if too many bytes are queued. */
   boolean trySend(RequestFrame frame, long nowNanos) {
-    if (silenceStartNanos != 0 && nowNanos - silenceStartNanos > MAX_SILENCE_NANOS) {
-      close();
+    if (connection != null
+        && silenceStartNanos != 0
+        && nowNanos - silenceStartNanos > MAX_SILENCE_NANOS
+        && nowNanos - getProgressNanos() > MAX_SILENCE_NANOS) {
+      replaceSilentConnection(connection, nowNanos);
     }
     if (isBackingOff(nowNanos)) {
       return false;
@@ -127,6 +135,7 @@ final class RequestChannel {
     }
     connection.send(frame);
     isRecentlyUsed = true;
+    maxDeadlineNanos = Math.max(maxDeadlineNanos, nowNanos + frame.timeoutMicros() * 1000L);
     if (hasReply && silenceStartNanos == 0) {
       silenceStartNanos = nowNanos;
     }
@@ -142,8 +151,34 @@ final class RequestChannel {
     }
   }
 
-  /** Closes the current connection. A later request opens another one. */
+  /** Returns when a large frame last made progress, if no frame has been completed since, or 0. */
+  long getProgressNanos() {
+    long progressNanos = connection == null ? 0 : connection.getProgressNanos();
+    return silenceStartNanos != 0 && progressNanos > silenceStartNanos ? progressNanos : 0;
+  }
+
+  private void replaceSilentConnection(Connection silent, long nowNanos) {
+    discardConnection();
+    if (retiredConnection != null || maxDeadlineNanos <= nowNanos) {
+      silent.close();
+      return;
+    }
+    retiredConnection = silent;
+    loop.schedule(maxDeadlineNanos - nowNanos, this::closeRetiredConnection);
+    // Only a close makes the transport, also that of a proxy, replace a silent socket.
+    connector.connect(address, handshake, new FrameListener()).close();
+  }
+
+  private void closeRetiredConnection() {
+    if (retiredConnection != null) {
+      retiredConnection.close();
+      retiredConnection = null;
+    }
+  }
+
+  /** Closes the connections. A later request opens another one. */
   void close() {
+    closeRetiredConnection();
     if (connection != null) {
       connection.close();
       discardConnection();
@@ -177,10 +212,18 @@ final class RequestChannel {
   }
 
   private final class FrameListener implements ConnectionListener {
+    private final int initialCloseCount = closeCount;
+
+    private boolean isRetired() {
+      return initialCloseCount != closeCount;
+    }
+
     @Override
     public void handleFrame(BinaryReader frame) {
       ReplyFrame reply = ReplyFrame.decode(frame);
-      silenceStartNanos = 0;
+      if (!isRetired()) {
+        silenceStartNanos = 0;
+      }
       unansweredSinceNanos = 0;
       backoffNanos = MIN_BACKOFF_NANOS;
       lastError = null;
@@ -205,6 +248,10 @@ final class RequestChannel {
 
     @Override
     public void handleClose(String reason, boolean isRefused) {
+      if (isRetired()) {
+        retiredConnection = null;
+        return;
+      }
       discardConnection();
       lastError = isRefused ? "connection refused by the node: " + reason : reason;
       reconnectNanos =

@@ -2,16 +2,12 @@ package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.Endpoints;
-import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
-import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.transport.routing.PendingRequest.Copy;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +24,6 @@ final class ShardRoute {
 
   /** A leader may have received one-way requests this long before its last reply, and lost them. */
   private static final long REPLICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
 
   private final int shardId;
   private final LatencyEstimator latency;
@@ -54,13 +49,11 @@ final class ShardRoute {
   /** One hint is followed per reply or search round, so cyclic hints cannot cause a storm. */
   private boolean canFollowHint = true;
 
-
   /** Whether the shard was unavailable when its last request expired. */
   private boolean wasUnavailable;
 
   /** Whether the {@link SweepTimer} lists this route. */
   boolean isActive;
-
 
   private Reply.@Nullable Failure lastFailure;
 
@@ -276,6 +269,13 @@ final class ShardRoute {
         : Math.min(requests.getSweepDueNanos(), computeSearchDueNanos());
   }
 
+  /** Counts the progress of a large frame like a reply of the leader. Precedes each sweep. */
+  void recordTransferProgress() {
+    if (leader != null && silenceStartNanos != 0) {
+      silenceStartNanos = Math.max(silenceStartNanos, leader.getProgressNanos());
+    }
+  }
+
   /** Sends what is due, and moves requests whose deadline has passed to {@code expiredRequests}. */
   void sweepRequests(long nowNanos, List<PendingRequest> expiredRequests) {
     requests.sweepRequests(
@@ -374,7 +374,8 @@ final class ShardRoute {
   }
 
   private void sendSearchRequest(RequestChannel replica, long nowNanos) {
-    PendingRequest request = replica == leader ? null : SearchRounds.selectRequest(requests, replica, nowNanos);
+    PendingRequest request =
+        replica == leader ? null : SearchRounds.selectRequest(requests, replica, nowNanos);
     if (request != null) {
       sendCopy(request, replica, nowNanos);
     }
@@ -395,7 +396,7 @@ final class ShardRoute {
   private long sendCopy(PendingRequest request, RequestChannel target, long nowNanos) {
     Copy copy = request.findCopy(target);
     if (copy != null && copy.isInFlight(nowNanos)) {
-      return copy.resendNanos;
+      return copy.getResendNanos();
     }
     int closeCount = target.getCloseCount();
     // A request is relayed at most once, so relays form no cycle.
@@ -407,7 +408,8 @@ final class ShardRoute {
     }
     request.traceCopy(target, nowNanos);
     if (closeCount != target.getCloseCount()) {
-      requests.scheduleScan(nowNanos); // The channel replaced a silent connection, with all its copies.
+      requests.scheduleScan(
+          nowNanos); // The channel replaced a silent connection, with all its copies.
     }
     return request.recordCopy(target, getExpectedDelayNanos(), nowNanos);
   }

@@ -12,7 +12,6 @@ import io.intervalkv.transport.testing.ScriptedCluster.Call;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Frames that need seconds on the link to the leader. Times in these tests are simulated. */
 class SlowLinkTest {
@@ -38,15 +37,26 @@ class SlowLinkTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A session sees no progress of a request or of a reply",
-      withExceptions = AssertionError.class)
   void keepsTheConnectionDuringASlowTransfer() {
     Call call = sendRequest(20_000);
     loop.advanceMillis(10_000);
     completeReply(call);
 
     assertThat(handler.replies).containsExactly(SUCCESS);
+  }
+
+  @Test
+  void sendsNoCopyWhileALargeFrameMakesProgress() {
+    cluster.transferringNodeIds.add(LEADER_NODE_ID);
+    sendRequest(20_000);
+    int callCount = cluster.calls.size();
+
+    loop.advanceMillis(10_000);
+    assertThat(cluster.calls).hasSize(callCount);
+
+    cluster.transferringNodeIds.clear();
+    loop.advanceMillis(2000);
+    assertThat(cluster.calls).hasSizeGreaterThan(callCount);
   }
 
   /** Returns the leader's latest call. */

@@ -19,6 +19,7 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +54,7 @@ public final class ScriptedCluster implements Connector {
 
   public final Map<Integer, String> refusalsByNodeId = new HashMap<>();
   public final Map<Integer, Long> clockOffsetMicrosByNodeId = new HashMap<>();
+  public final Set<Integer> transferringNodeIds = new HashSet<>();
   public final Map<Integer, Long> replyDelayNanosByNodeId = new HashMap<>();
   public final Map<Integer, ClusterMap> staleMapsByNodeId = new HashMap<>();
   public final Set<Thread> sendingThreads = ConcurrentHashMap.newKeySet();
@@ -157,6 +159,11 @@ public final class ScriptedCluster implements Connector {
     @Override
     public long getQueuedBytes() {
       return 0;
+    }
+
+    @Override
+    public long getProgressNanos() {
+      return transferringNodeIds.contains(nodeId) ? loop.getMonotonicNanos() : 0;
     }
 
     @Override
