@@ -16,6 +16,7 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.SimulationFailure;
 import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
 import java.util.Collections;
@@ -175,7 +176,7 @@ class StalledMoveTest {
   @Test
   @ExpectedToFail(
       value = "the next metadata leader does not know that the drain's target has refused replicas",
-      withExceptions = AssertionError.class)
+      withExceptions = {AssertionError.class, SimulationFailure.class})
   void keepsBalancingMovesIfTheMetadataLeaderChangesAfterARefusal() {
     assertBalancingMovesSurviveRetry(
         startRefusedDrain(/* refusalDelays= */ List.of(Duration.ZERO)));

@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Blocks new connections to a node. The one with the lowest id opens all of its peers' itself. */
 class UnreachableLeaderTest {
@@ -182,9 +181,6 @@ class UnreachableLeaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a single report of a blocked port does not count if its sender has a worse rank",
-      withExceptions = AssertionError.class)
   void replacesABlockedLeaderWithAPeerThatAvoidsLeadership() {
     blockLeaderWithOneRunningPeer(/* isPeerAvoidingLeadership= */ true);
 

@@ -82,15 +82,20 @@ public record FailureDetectionSettings(
           Duration.ofSeconds(5));
 
   /**
-   * How leadership follows the health of nodes.
+   * How leadership follows the health and the load of nodes.
    *
-   * @param decisionInterval how often a node compares itself with its peers
+   * @param minTerm how long a leader stays, unless it is saturated or less healthy than another
    * @param switchMargin by how much a node must be faster than a leader to replace it
    * @param switchPercent the same, in addition, in percent of its own delay
+   * @param warmupRequestCount the reads and prepares that a process serves before it gathers the
+   *     shards of others
    */
-  public record Leadership(Duration decisionInterval, Duration switchMargin, int switchPercent) {
+  public record Leadership(
+      Duration minTerm, Duration switchMargin, int switchPercent, long warmupRequestCount) {
     public static final Leadership DEFAULT =
-        new Leadership(Duration.ofSeconds(1), Duration.ofMillis(1), 25);
+        new Leadership(Duration.ofSeconds(1), Duration.ofMillis(1), 25, 100_000);
+
+    private static final int DECISIONS_PER_MIN_TERM = 20;
 
     public Leadership {
       if (switchMargin.isNegative() || switchPercent < 0) {
@@ -98,6 +103,16 @@ public record FailureDetectionSettings(
             "expected switchMargin=%s >= 0 and switchPercent=%d >= 0"
                 .formatted(switchMargin, switchPercent));
       }
+    }
+
+    public Leadership withWarmupRequestCount(long newCount) {
+      return new Leadership(minTerm, switchMargin, switchPercent, newCount);
+    }
+
+    /** Returns the next time at which a node compares itself with its peers, on all its loops. */
+    long computeNextDecisionNanos(long nowNanos) {
+      long intervalNanos = minTerm.toNanos() / DECISIONS_PER_MIN_TERM;
+      return nowNanos - nowNanos % intervalNanos + intervalNanos;
     }
   }
 
@@ -117,8 +132,7 @@ public record FailureDetectionSettings(
         "minElectionTimeout", minElectionTimeout, "connectionTimeout", connectionTimeout);
     Thresholds.requireOrder(
         "minElectionTimeout", minElectionTimeout, "backoffPeriod", thresholds.backoffPeriod);
-    Thresholds.requireOrder(
-        "2 * tickInterval", twoTicks, "decisionInterval", leadership.decisionInterval);
+    Thresholds.requireOrder("2 * tickInterval", twoTicks, "minTerm", leadership.minTerm);
     Thresholds.requireOrder(
         "switchMargin", leadership.switchMargin, "slowDelay", thresholds.slowDelay);
   }

@@ -26,18 +26,15 @@ public final class LoopHealth {
 
   private static final double PEAK_TIME_CONSTANT_NANOS = 1500e6;
 
-  /** Bridges the gaps in which a saturated loop has no admission threshold. */
-  private static final long OVERLOAD_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private final FailureDetectionSettings settings;
   private final long tickNanos;
+  private final LoopLoad load = new LoopLoad();
   private long storageDelayNanos;
   private double meanStorageNanos;
   private double meanLatenessNanos;
   private double meanStallNanos;
   private long delayNanos;
   private long peakDelayNanos;
-  private long overloadRemainingNanos;
   private boolean isDraining;
 
   LoopHealth(FailureDetectionSettings settings) {
@@ -54,7 +51,7 @@ public final class LoopHealth {
    * Raises the peak, so that a peer whose links queue under the same load keeps its leaderships.
    */
   public void recordOverload() {
-    overloadRemainingNanos = OVERLOAD_MEMORY_NANOS;
+    load.recordQueueGrowth();
     peakDelayNanos = Math.max(peakDelayNanos, settings.thresholds().slowDelay().toNanos() / 2);
   }
 
@@ -67,7 +64,6 @@ public final class LoopHealth {
    * @param stallNanos the part of {@code latenessNanos} in which the thread did not run
    */
   void recordTick(long elapsedNanos, long latenessNanos, long stallNanos, long bestRoundTripNanos) {
-    overloadRemainingNanos = Math.max(0, overloadRemainingNanos - elapsedNanos);
     double weight =
         computeWeight(Math.min(elapsedNanos, tickNanos + latenessNanos), MEAN_TIME_CONSTANT_NANOS);
     // A stall of the loop also delays the completion of disk tasks.
@@ -98,8 +94,8 @@ public final class LoopHealth {
     return -StrictMath.expm1(-durationNanos / timeConstantNanos);
   }
 
-  boolean wasOverloaded() {
-    return overloadRemainingNanos > 0;
+  public LoopLoad getLoad() {
+    return load;
   }
 
   public boolean isDraining() {

@@ -1,22 +1,35 @@
 package io.intervalkv.server.peer;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 
-/** Measures one loop's part of the {@link NodeHealth}, in several windows per decision interval. */
+/** Measures one loop's part of the {@link NodeHealth}, once per decision interval. */
 public final class LoopSampler {
-  private static final int WINDOWS_PER_DECISION = 4;
+  /** The delays outlast the burst after a takeover. */
+  private static final double DELAY_TIME_CONSTANT_NANOS = 2e9;
 
-  /** The weight of one window in the moving averages. They outlast the burst after a takeover. */
-  private static final double WINDOW_WEIGHT = 0.125;
+  private static final double UTILIZATION_TIME_CONSTANT_NANOS = 500e6;
+
+  /** One sample of an idle or a paused loop counts for at most this long. */
+  private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** The lowest round trip in this time is taken as that without queueing. */
+  private static final long ROUND_TRIP_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final FailureDetectionSettings.Leadership settings;
   private final EventLoop loop;
   private final int endpoint;
   private final PeerMonitor peerMonitor;
-  private long windowStartNanos;
+  private final LoopLoad load;
+  private long lastSampleNanos;
+  private long lastCpuNanos;
+  private long nextSampleNanos;
+  private long roundTripWindowEndNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
+  private long windowRoundTripNanos;
   private double storageNanos;
   private double roundTripNanos;
+  private double utilization;
 
   public LoopSampler(
       FailureDetectionSettings settings, EventLoop loop, int endpoint, PeerMonitor peerMonitor) {
@@ -24,31 +37,59 @@ public final class LoopSampler {
     this.loop = loop;
     this.endpoint = endpoint;
     this.peerMonitor = peerMonitor;
-    this.windowStartNanos = loop.getMonotonicNanos();
+    this.load = peerMonitor.getHealth().getLoad();
+    this.lastSampleNanos = loop.getMonotonicNanos();
+    this.lastCpuNanos = loop.getCpuNanos();
   }
 
   public void tick(long nowNanos) {
-    HealthMonitor monitor = peerMonitor.getHealthMonitor();
-    monitor.probeScheduling(loop.getRandom());
+    peerMonitor.getHealthMonitor().getSchedulingSampler().continueSampling();
+    sampleRoundTrip(nowNanos);
+    if (nowNanos >= nextSampleNanos || load.isQueueGrowing) {
+      publishSample(nowNanos);
+    }
+    load.startTick();
+  }
+
+  private void publishSample(long nowNanos) {
+    long elapsedNanos = Math.max(1, nowNanos - lastSampleNanos);
+    double sampleNanos = Math.min(elapsedNanos, MAX_SAMPLE_NANOS);
+    double weight = sampleNanos / DELAY_TIME_CONSTANT_NANOS;
+    storageNanos += weight * (peerMonitor.getHealth().getMeanStorageNanos() - storageNanos);
+    roundTripNanos += (roundTripNanos == 0 ? 1 : weight) * (windowRoundTripNanos - roundTripNanos);
+    long cpuNanos = loop.getCpuNanos();
+    utilization +=
+        sampleNanos
+            / UTILIZATION_TIME_CONSTANT_NANOS
+            * ((double) (cpuNanos - lastCpuNanos) / elapsedNanos - utilization);
+    peerMonitor
+        .getHealthMonitor()
+        .recordLoop(
+            endpoint,
+            new HealthMonitor.LoopSample(
+                (long) storageNanos,
+                (long) roundTripNanos,
+                load.leaderCount,
+                load.replicaCount,
+                load.servedRequestCount,
+                load.isQueueGrowing,
+                utilization),
+            peerMonitor.getActivePeers(),
+            nowNanos);
+
+    lastSampleNanos = nowNanos;
+    lastCpuNanos = cpuNanos;
+    nextSampleNanos = settings.computeNextDecisionNanos(nowNanos);
+  }
+
+  private void sampleRoundTrip(long nowNanos) {
     minRoundTripNanos = Math.min(minRoundTripNanos, peerMonitor.getBestRoundTripNanos());
-    long windowNanos = nowNanos - windowStartNanos;
-    if (windowNanos < settings.decisionInterval().toNanos() / WINDOWS_PER_DECISION) {
-      return;
+    if (nowNanos >= roundTripWindowEndNanos) {
+      roundTripWindowEndNanos = nowNanos + ROUND_TRIP_WINDOW_NANOS;
+      if (minRoundTripNanos != Long.MAX_VALUE) {
+        windowRoundTripNanos = minRoundTripNanos;
+      }
+      minRoundTripNanos = Long.MAX_VALUE;
     }
-
-    storageNanos += WINDOW_WEIGHT * (peerMonitor.getHealth().getMeanStorageNanos() - storageNanos);
-    if (minRoundTripNanos != Long.MAX_VALUE) {
-      roundTripNanos +=
-          (roundTripNanos == 0 ? 1 : WINDOW_WEIGHT) * (minRoundTripNanos - roundTripNanos);
-    }
-    monitor.recordLoop(
-        endpoint,
-        new HealthMonitor.LoopSample(
-            (long) storageNanos, (long) roundTripNanos, peerMonitor.getHealth().wasOverloaded()),
-        peerMonitor.getActivePeers(),
-        nowNanos);
-
-    windowStartNanos = nowNanos;
-    minRoundTripNanos = Long.MAX_VALUE;
   }
 }

@@ -5,43 +5,77 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 
 /**
- * What a node reports to its peers for the choice of leaders. Followers measure the three delays
- * too, and leading hardly changes them.
+ * What a node reports to its peers for the choice of leaders. Followers measure the delays too, and
+ * leading hardly changes them.
  *
- * @param schedulingMicros the mean delay with which a sleeping thread wakes up
+ * @param schedulingMicros the mean delay with which a sleeping thread has woken up recently
+ * @param longTermSchedulingMicros the same over a longer period
  * @param storageMicros see {@link LoopHealth#getMeanStorageNanos}
  * @param roundTripMicros the round trip to the nearest peer, without queueing
- * @param isOverloaded whether a loop has recently throttled its requests
+ * @param leaderPercent the share of the node's data replicas that lead
+ * @param isSaturated see {@link SaturationTracker}
+ * @param isWarm whether the process has served enough requests to have compiled a leader's code
  */
 public record NodeHealth(
-    int schedulingMicros, int storageMicros, int roundTripMicros, boolean isOverloaded)
+    int schedulingMicros,
+    int longTermSchedulingMicros,
+    int storageMicros,
+    int roundTripMicros,
+    int leaderPercent,
+    boolean isSaturated,
+    boolean isWarm)
     implements Encodable {
   /** A request needs its leader's thread at its arrival, its round, the sync and the commit. */
   private static final int WAKEUPS_PER_REQUEST = 4;
 
-  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0, false);
+  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0, 0, 0, false, false);
 
-  /** Returns the delay that the node would add to a request as its leader. */
+  /** Returns the delay that the node adds to a request if it leads now. */
   public long getDelayMicros() {
-    return (long) WAKEUPS_PER_REQUEST * schedulingMicros + storageMicros + roundTripMicros;
+    return computeDelayMicros(schedulingMicros);
+  }
+
+  /** Returns the delay to expect of a successor. A short interval without stalls does not count. */
+  public long getExpectedDelayMicros() {
+    return computeDelayMicros(Math.max(schedulingMicros, longTermSchedulingMicros));
+  }
+
+  private long computeDelayMicros(long wakeupMicros) {
+    return WAKEUPS_PER_REQUEST * wakeupMicros + storageMicros + roundTripMicros;
   }
 
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(schedulingMicros);
+    writer.writeVarLong(longTermSchedulingMicros);
     writer.writeVarLong(storageMicros);
     writer.writeVarLong(roundTripMicros);
-    writer.writeBoolean(isOverloaded);
+    writer.writeVarLong(leaderPercent);
+    writer.writeBoolean(isSaturated);
+    writer.writeBoolean(isWarm);
   }
 
   static NodeHealth decode(BinaryReader reader) {
     return new NodeHealth(
-        reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readBoolean());
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readBoolean(),
+        reader.readBoolean());
   }
 
   @Override
   public String toString() {
-    return "scheduling_us=%d storage_us=%d round_trip_us=%d"
-        .formatted(schedulingMicros, storageMicros, roundTripMicros);
+    return "scheduling_us=%d long_term_scheduling_us=%d storage_us=%d round_trip_us=%d leader_percent=%d saturated=%b warm=%b"
+        .formatted(
+            schedulingMicros,
+            longTermSchedulingMicros,
+            storageMicros,
+            roundTripMicros,
+            leaderPercent,
+            isSaturated,
+            isWarm);
   }
 }

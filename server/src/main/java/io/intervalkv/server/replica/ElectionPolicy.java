@@ -42,11 +42,11 @@ final class ElectionPolicy {
                 .filter(
                     other ->
                         other.shardId() < shard.shardId()
-                            && other.replicas().equals(shard.replicas()))
+                            && other.replicas().containsAll(shard.replicas()))
                 .count();
   }
 
-  /** Spreads the shards with equal replica lists over different successors of their leader. */
+  /** Spreads the shards with the same replicas over different successors of their leader. */
   int getSuccessionOffset() {
     return successionOffset;
   }

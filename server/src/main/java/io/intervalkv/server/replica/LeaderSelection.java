@@ -1,90 +1,116 @@
 package io.intervalkv.server.replica;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.peer.NodeHealth;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the leader of a shard: its preferred leader, unless that node is clearly less healthy
- * than another one. Equally healthy nodes share the leaderships, because one node alone could not
- * serve a burst at the cluster's peak rate.
+ * Selects the leader of a shard by one lexicographic comparison of its replicas.
+ *
+ * <p>A commit waits for its slowest leader, so each shard takes the healthy node that leads the
+ * most shards. That gathers a group on one node without any agreement between its shards. While a
+ * node of the group is saturated, each shard takes its preferred leader instead.
  */
 final class LeaderSelection {
+  /** The replica that should take over, and the first criterion in which it is better. */
+  record Successor(int memberId, LeaderCriterion criterion) {}
+
   private LeaderSelection() {}
 
-  /**
-   * Returns one of {@code candidateIds}.
-   *
-   * @param candidateIds the present leader, and then the replicas that could take over
-   * @param isTransferExpensive whether better health alone is no reason for a transfer
-   */
-  static int selectLeader(
-      ClusterMap map,
-      ShardInfo shard,
-      List<Integer> candidateIds,
-      boolean isTransferExpensive,
-      IntFunction<NodeHealth> healthByEndpoint,
-      FailureDetectionSettings.Leadership settings) {
-    int leaderId = candidateIds.getFirst();
-    int preferredId = shard.replicas().getFirst();
-    Comparator<Integer> rankOrder = Comparator.comparingInt(id -> map.getHost(id).getLeaderRank());
-    int bestId =
-        Collections.min(
-            candidateIds,
-            rankOrder
-                .thenComparingLong(id -> healthByEndpoint.apply(id).getDelayMicros())
-                .thenComparing(Comparator.naturalOrder()));
-
-    boolean isRankTooHigh = rankOrder.compare(bestId, leaderId) < 0;
-    // The preferred leader may not reach the target.
-    if (shard.move() != null && !isRankTooHigh) {
-      return leaderId;
-    }
-    if (shard.shardId() == ClusterMap.METADATA_SHARD_ID || !map.hasSeparateMachines(shard)) {
-      if (candidateIds.contains(preferredId)) {
-        return preferredId;
-      }
-      return isRankTooHigh ? bestId : leaderId;
-    }
-    if (isTransferExpensive && !isRankTooHigh) {
-      return leaderId;
-    }
-    NodeHealth best = healthByEndpoint.apply(bestId);
-    // The nodes that are about as healthy as the best one. A successor has half the margin, and is
-    // not overloaded unless the shard belongs to its share.
-    List<Integer> healthyIds =
-        candidateIds.stream()
-            .filter(id -> rankOrder.compare(id, bestId) == 0)
-            .filter(
-                id ->
-                    healthByEndpoint.apply(id).getDelayMicros()
-                        <= best.getDelayMicros()
-                            + computeMarginMicros(best, settings) / (id == leaderId ? 1 : 2))
-            .filter(
-                id ->
-                    id == leaderId
-                        || id == preferredId
-                        || isRankTooHigh
-                        || !healthByEndpoint.apply(id).isOverloaded())
-            .sorted()
-            .toList();
-    if (healthyIds.contains(preferredId)) {
-      return preferredId;
-    }
-    return healthyIds.isEmpty() || healthyIds.contains(leaderId)
-        ? leaderId
-        : healthyIds.get(shard.shardId() % healthyIds.size());
+  /** Returns whether the leader of {@code shard} follows the health and the load of its nodes. */
+  static boolean isFollowingHealth(ClusterMap map, ShardInfo shard) {
+    return shard.shardId() != ClusterMap.METADATA_SHARD_ID && map.hasSeparateMachines(shard);
   }
 
-  private static long computeMarginMicros(
-      NodeHealth health, FailureDetectionSettings.Leadership settings) {
-    return TimeUnit.MICROSECONDS.convert(settings.switchMargin())
-        + health.getDelayMicros() * settings.switchPercent() / 100;
+  /**
+   * Adds the penalties that follow from the map and from {@link NodeHealth}, and compares.
+   *
+   * @param candidates the present leader, and then its followers in the order of their succession
+   * @return null if the present leader is the best one
+   */
+  static @Nullable Successor selectSuccessor(
+      ClusterMap map,
+      ShardInfo shard,
+      List<LeaderCandidate> candidates,
+      FailureDetectionSettings.Leadership settings) {
+    int preferredId = shard.replicas().getFirst();
+    for (int index = 0; index < candidates.size(); index++) {
+      LeaderCandidate candidate = candidates.get(index);
+      candidate.setFailed(LeaderCriterion.PREFERENCE, candidate.memberId != preferredId);
+      candidate.setPenalty(LeaderCriterion.SUCCESSION_ORDER, index);
+    }
+    if (isFollowingHealth(map, shard)) {
+      assessHealth(candidates, preferredId, settings);
+    }
+    LeaderCandidate leader = candidates.getFirst();
+    LeaderCandidate best = Collections.min(candidates, LeaderCandidate::compareAll);
+    return best.memberId == leader.memberId
+        ? null
+        : new Successor(best.memberId, best.findFirstDifference(leader));
+  }
+
+  private static void assessHealth(
+      List<LeaderCandidate> candidates,
+      int preferredId,
+      FailureDetectionSettings.Leadership settings) {
+    LeaderCandidate leader = candidates.getFirst();
+    boolean isGathering = true;
+    for (LeaderCandidate candidate : candidates) {
+      boolean isPreferred = candidate.memberId == preferredId;
+      NodeHealth health = candidate.health;
+      // The requests of a failing node queue too, which says nothing about the others' capacity.
+      isGathering &= !health.isSaturated() || candidate.hasFailed(LeaderCriterion.PROBATION_ENDED);
+      candidate.setFailed(LeaderCriterion.HEADROOM, health.isSaturated() && !isPreferred);
+      candidate.setPenalty(LeaderCriterion.WARMUP, health.isWarm() ? 1 : isPreferred ? 0 : 2);
+    }
+
+    // Only a replica that could lead sets the standard for the others.
+    LeaderCandidate usable =
+        Collections.min(
+            candidates, (first, second) -> first.compareBefore(second, LeaderCriterion.HEALTH));
+    long bestMicros = Long.MAX_VALUE;
+    for (LeaderCandidate candidate : candidates) {
+      if (candidate.compareBefore(usable, LeaderCriterion.HEALTH) == 0) {
+        bestMicros = Math.min(bestMicros, candidate.health.getExpectedDelayMicros());
+      }
+    }
+    long marginMicros =
+        TimeUnit.MICROSECONDS.convert(settings.switchMargin())
+            + bestMicros * settings.switchPercent() / 100;
+
+    for (LeaderCandidate candidate : candidates) {
+      NodeHealth health = candidate.health;
+      boolean isAttracting = isGathering && health.isWarm();
+      // A node that keeps most shards must also get the others, or the group would stay divided.
+      boolean isIncumbent =
+          candidate.memberId == leader.memberId
+              || (isAttracting && health.leaderPercent() > leader.health.leaderPercent());
+      candidate.setFailed(
+          LeaderCriterion.HEALTH,
+          isIncumbent
+              ? health.getDelayMicros() > bestMicros + marginMicros
+              : health.getExpectedDelayMicros() > bestMicros + marginMicros / 2);
+      candidate.setPenalty(
+          LeaderCriterion.GATHERING, isAttracting ? computeGatheringPenalty(candidate) : 0);
+    }
+  }
+
+  /**
+   * Orders nodes by their share of the leaderships. Equal shares are ordered by node id, on which
+   * all of their leaders agree. Nodes without any are ordered by their delay.
+   */
+  private static long computeGatheringPenalty(LeaderCandidate candidate) {
+    int leaderPercent = candidate.health.leaderPercent();
+    long tiebreaker =
+        leaderPercent == 0
+            ? Math.min(candidate.health.getExpectedDelayMicros(), Integer.MAX_VALUE)
+            : Endpoints.getNodeId(candidate.memberId);
+    return ((100L - leaderPercent) << Integer.SIZE) + tiebreaker;
   }
 }

@@ -80,7 +80,7 @@ class PeerFrameTest {
             6,
             7,
             true,
-            new NodeHealth(8, 9, 10, true),
+            new NodeHealth(8, 16, 9, 10, 17, true, false),
             new PeerFrame.PingCounts(12, 13, 14),
             15));
     frames.add(new PeerFrame.SnapshotOffer(7, 5, 2, position));

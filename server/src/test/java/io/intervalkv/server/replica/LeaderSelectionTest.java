@@ -10,30 +10,38 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.peer.NodeHealth;
+import io.intervalkv.server.replica.LeaderSelection.Successor;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Node 1 is the preferred leader, and node 2 the present one. */
+/** Node 1 is the preferred leader. The first node of a selection is the present one. */
 class LeaderSelectionTest {
-  private static final List<String> SEPARATE_HOSTS = List.of("10.0.0.1", "10.0.0.2", "10.0.0.3");
-
-  private final NodeHealth[] health = {createHealth(3000), createHealth(3000), createHealth(1000)};
-  private List<String> hosts = SEPARATE_HOSTS;
-  private int avoidingNodeId;
-  private boolean isSendingSnapshot;
+  private final Set<Integer> saturatedNodeIds = new HashSet<>();
+  private final Map<Integer, LeaderCriterion> failuresByNodeId = new HashMap<>();
+  private int[] delaysMicros = {3000, 3000, 1000};
+  private int[] longTermSchedulingMicros = {0, 0, 0};
+  private int[] leaderPercents = {34, 34, 34};
+  private Set<Integer> warmNodeIds = Set.of();
+  private List<String> hosts = List.of("10.0.0.1", "10.0.0.2", "10.0.0.3");
 
   @Test
   void selectsHealthiestNodeOnSeparateMachines() {
-    assertThat(selectNodeId(2, 1, 3)).isEqualTo(3);
+    assertThat(selectSuccessor(2, 1, 3)).isEqualTo(createSuccessor(3, LeaderCriterion.HEALTH));
   }
 
   @ParameterizedTest
   @CsvSource({"127.0.0.1, 127.0.0.2, localhost", "a, A, b", "::1, 127.0.0.1, b"})
   void selectsPreferredLeaderIfNodesShareMachine(String first, String second, String third) {
     hosts = List.of(first, second, third);
+    setWarmGroup(0, 0, 100);
     assertThat(selectNodeId(2, 1, 3)).isEqualTo(1);
     assertThat(selectNodeId(2, 3)).isEqualTo(2);
   }
@@ -42,48 +50,110 @@ class LeaderSelectionTest {
   @CsvSource({"1600, 3, 1", "1700, 3, 3", "2200, 1, 1", "2300, 1, 3"})
   void selectsPreferredLeaderOnlyIfItIsHealthy(
       int preferredDelayMicros, int leaderNodeId, int expectedNodeId) {
-    health[0] = createHealth(preferredDelayMicros);
+    delaysMicros[0] = preferredDelayMicros;
     assertThat(selectNodeId(leaderNodeId, 4 - leaderNodeId)).isEqualTo(expectedNodeId);
   }
 
   @ParameterizedTest
   @CsvSource({"2200, 2", "2300, 3"})
   void leavesLeaderOnlyBeyondMargin(int leaderDelayMicros, int expectedNodeId) {
-    health[1] = createHealth(leaderDelayMicros);
-    health[2] = createHealth(1000);
+    delaysMicros[1] = leaderDelayMicros;
     assertThat(selectNodeId(2, 1, 3)).isEqualTo(expectedNodeId);
   }
 
   @Test
-  void skipsHealthiestNodeIfItAvoidsLeadership() {
-    avoidingNodeId = 3;
+  void skipsNodeThatHasStalledUntilRecently() {
+    longTermSchedulingMicros = new int[] {0, 0, 500};
     assertThat(selectNodeId(2, 3)).isEqualTo(2);
-    assertThat(selectNodeId(3, 2)).isEqualTo(2);
   }
 
   @Test
-  void skipsOverloadedNodeUnlessItIsPreferredOrTheOnlyOneToLead() {
-    health[2] = new NodeHealth(0, 0, 1000, true);
-    assertThat(selectNodeId(2, 1, 3)).isEqualTo(2);
+  void skipsHealthiestNodeIfItAvoidsLeadership() {
+    failuresByNodeId.put(3, LeaderCriterion.RANK);
+    assertThat(selectNodeId(2, 3)).isEqualTo(2);
+    assertThat(selectSuccessor(3, 2)).isEqualTo(createSuccessor(2, LeaderCriterion.RANK));
+  }
 
-    health[0] = health[2];
+  @Test
+  void skipsSaturatedNodeUnlessItIsPreferredOrTheOnlyOneToLead() {
+    saturatedNodeIds.add(3);
+    assertThat(selectNodeId(2, 3)).isEqualTo(2);
+
+    delaysMicros[0] = 1000;
+    saturatedNodeIds.add(1);
     assertThat(selectNodeId(2, 1, 3)).isEqualTo(1);
 
-    avoidingNodeId = 2;
+    failuresByNodeId.put(2, LeaderCriterion.RANK);
     assertThat(selectNodeId(2, 3)).isEqualTo(3);
   }
 
   @Test
-  void keepsLeaderThatSendsSnapshot() {
-    isSendingSnapshot = true;
+  void keepsLeaderIfTransferIsExpensive() {
+    failuresByNodeId.put(3, LeaderCriterion.CHEAP_TRANSFER);
     assertThat(selectNodeId(2, 3)).isEqualTo(2);
   }
 
-  private static NodeHealth createHealth(int delayMicros) {
-    return new NodeHealth(0, 0, delayMicros, false);
+  @ParameterizedTest
+  @CsvSource({"30, 30, 40, 3", "20, 40, 40, 2", "34, 34, 34, 1"})
+  void gathersAllLeadersOnTheSameNode(int first, int second, int third, int expectedNodeId) {
+    setWarmGroup(first, second, third);
+    assertThat(List.of(selectNodeId(1, 2, 3), selectNodeId(2, 3, 1), selectNodeId(3, 2, 1)))
+        .containsOnly(expectedNodeId);
+  }
+
+  @Test
+  void gathersOnLargestShareWhileThatNodeWouldKeepIt() {
+    setWarmGroup(0, 30, 70);
+    delaysMicros[2] = 2200;
+    assertThat(List.of(selectNodeId(2, 1, 3), selectNodeId(3, 1, 2))).containsOnly(3);
+
+    delaysMicros[2] = 2300;
+    assertThat(List.of(selectNodeId(2, 1, 3), selectNodeId(3, 1, 2))).containsOnly(2);
+  }
+
+  @Test
+  void movesGatheredLeadersToTheHealthierFollower() {
+    setWarmGroup(0, 100, 0);
+    delaysMicros = new int[] {1100, 3000, 1000};
+    assertThat(selectNodeId(2, 1, 3)).isEqualTo(3);
+  }
+
+  @Test
+  void spreadsOverHealthyNodesFirstIfLeaderIsSaturated() {
+    setWarmGroup(0, 100, 0);
+    saturatedNodeIds.add(2);
+    assertThat(selectSuccessor(2, 3, 1)).isEqualTo(createSuccessor(1, LeaderCriterion.HEADROOM));
+
+    delaysMicros[0] = 9000;
+    assertThat(selectNodeId(2, 1, 3)).isEqualTo(3);
+
+    saturatedNodeIds.add(3);
+    assertThat(selectNodeId(3, 1, 2)).isEqualTo(1);
+  }
+
+  @Test
+  void givesNewProcessOnlyItsShare() {
+    setWarmGroup(0, 100, 0);
+    warmNodeIds = Set.of(2, 3);
+    assertThat(selectSuccessor(2, 1, 3)).isEqualTo(createSuccessor(1, LeaderCriterion.WARMUP));
+
+    warmNodeIds = Set.of(1, 2);
+    leaderPercents = new int[] {0, 30, 70};
+    assertThat(selectNodeId(3, 1, 2)).isEqualTo(2);
+  }
+
+  private void setWarmGroup(int... newLeaderPercents) {
+    warmNodeIds = Set.of(1, 2, 3);
+    delaysMicros = new int[] {1000, 1000, 1000};
+    leaderPercents = newLeaderPercents;
   }
 
   private int selectNodeId(int... candidateNodeIds) {
+    Successor successor = selectSuccessor(candidateNodeIds);
+    return successor == null ? candidateNodeIds[0] : Endpoints.getNodeId(successor.memberId());
+  }
+
+  private @Nullable Successor selectSuccessor(int... candidateNodeIds) {
     List<NodeInfo> nodes =
         IntStream.rangeClosed(1, 3)
             .mapToObj(
@@ -92,24 +162,38 @@ class LeaderSelectionTest {
                         nodeId,
                         new NodeAddress(hosts.get(nodeId - 1), 7400 + nodeId),
                         "zone" + nodeId,
-                        1,
-                        nodeId == avoidingNodeId))
+                        1))
             .toList();
-    List<Integer> replicas = listEndpoints(1, 2, 3);
+    List<Integer> replicas =
+        IntStream.of(1, 2, 3).mapToObj(nodeId -> Endpoints.createEndpoint(nodeId, 0)).toList();
     ShardInfo shard = new ShardInfo(1, new HashRange(0, HashRange.SPACE_SIZE), replicas);
-    ClusterMap map =
-        new ClusterMap(1, 1, nodes, new ShardInfo(0, HashRange.EMPTY, replicas), List.of(shard));
-    return Endpoints.getNodeId(
-        LeaderSelection.selectLeader(
-            map,
-            shard,
-            listEndpoints(candidateNodeIds),
-            isSendingSnapshot,
-            endpoint -> health[Endpoints.getNodeId(endpoint) - 1],
-            FailureDetectionSettings.Leadership.DEFAULT));
+    return LeaderSelection.selectSuccessor(
+        new ClusterMap(1, 1, nodes, new ShardInfo(0, HashRange.EMPTY, replicas), List.of(shard)),
+        shard,
+        IntStream.of(candidateNodeIds).mapToObj(this::createCandidate).toList(),
+        FailureDetectionSettings.Leadership.DEFAULT);
   }
 
-  private static List<Integer> listEndpoints(int... nodeIds) {
-    return IntStream.of(nodeIds).mapToObj(nodeId -> Endpoints.createEndpoint(nodeId, 0)).toList();
+  private LeaderCandidate createCandidate(int nodeId) {
+    LeaderCandidate candidate =
+        new LeaderCandidate(
+            Endpoints.createEndpoint(nodeId, 0),
+            new NodeHealth(
+                0,
+                longTermSchedulingMicros[nodeId - 1],
+                0,
+                delaysMicros[nodeId - 1],
+                leaderPercents[nodeId - 1],
+                saturatedNodeIds.contains(nodeId),
+                warmNodeIds.contains(nodeId)));
+    LeaderCriterion failure = failuresByNodeId.get(nodeId);
+    if (failure != null) {
+      candidate.setFailed(failure, true);
+    }
+    return candidate;
+  }
+
+  private static Successor createSuccessor(int nodeId, LeaderCriterion criterion) {
+    return new Successor(Endpoints.createEndpoint(nodeId, 0), criterion);
   }
 }
