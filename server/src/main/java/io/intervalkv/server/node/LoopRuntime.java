@@ -1,5 +1,7 @@
 package io.intervalkv.server.node;
 
+import io.intervalkv.server.loop.SyncPacer;
+import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -70,6 +72,7 @@ final class LoopRuntime
   private final ParticipantMonitor participantMonitor;
   private final LoopDiagnostics diagnostics;
   private final ProposalScheduler proposalScheduler;
+  private final SyncPacer syncPacer;
   private ClusterMap map;
   private boolean isOverloaded;
 
@@ -104,7 +107,9 @@ final class LoopRuntime
             peer -> getRestartCheck().createReport(peer, 0));
     this.proposalScheduler =
         ProposalScheduler.createPaced(loop, node.roundClock, this::getRoundTripNanos);
-    proposalScheduler.setAlignedRoundListener(storage.getLog()::expectRound);
+    this.syncPacer =
+        new SyncPacer(loop, endpoint, this::getRoundTripNanos, storage.getLog()::deferSyncs);
+    proposalScheduler.setAlignedRoundListener(syncPacer::recordProposals);
     this.sampler = new LoopSampler(tuning.failureDetection(), loop, endpoint, peerMonitor);
     this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, endpoint);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
@@ -211,6 +216,10 @@ final class LoopRuntime
   private void routeFrame(Peer sender, PeerFrame frame) {
     // First, so that no vote or acknowledgement counts before its position is remembered.
     restartCheck.handleFrame(sender, frame);
+    if (frame instanceof PeerFrame.RaftFrame raftFrame
+        && raftFrame.message() instanceof RaftMessage.AppendRequest) {
+      syncPacer.recordEntries(sender.getEndpoint());
+    }
     if (frame instanceof PeerFrame.ShardFrame shardFrame) {
       ReplicaDriver replica = findReplica(shardFrame.shardId());
       if (replica != null) {

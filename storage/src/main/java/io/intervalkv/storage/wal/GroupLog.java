@@ -20,9 +20,6 @@ final class GroupLog {
   /** The state machine is durable through this index. */
   long flushedIndex;
 
-  /** The {@link SyncPacer} round in which the last entry was appended. */
-  long lastRoundNumber = -1;
-
   /** During recovery: whether a record after the latest damage has shown the last position. */
   boolean isEndKnown;
 

@@ -46,7 +46,6 @@ final class GroupLogStore implements RaftLogStore {
               .formatted(groupId, entry.index(), group.getBaseIndex(), group.getLastIndex()));
     }
     BinaryWriter writer = startRecord();
-    committer.getPacer().recordEntry(group);
     long address = committer.getNextRecordAddress();
     int start = writer.getSize();
     LogRecords.writeEntry(writer, groupId, entry, group.getTerm(entry.index() - 1));

@@ -244,11 +244,11 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   /**
-   * Declares that the leaders of all groups propose at the monotonic time {@code startNanos}. Their
-   * entries then wait for each other, for at most 1 ms, to share one sync.
+   * Starts no sync before the monotonic time {@code deadlineNanos}, so that further records share
+   * it. Replaces the previous deadline.
    */
-  public void expectRound(long startNanos) {
-    committer.getPacer().expectRound(startNanos);
+  public void deferSyncs(long deadlineNanos) {
+    committer.deferSyncs(deadlineNanos);
   }
 
   /** Returns the position of the last durable batch. It advances before that batch's callbacks. */

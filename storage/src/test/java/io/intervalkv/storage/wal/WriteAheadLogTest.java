@@ -75,19 +75,19 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void sharesOneSyncAmongTheEntriesOfAnExpectedRound() {
-    assertThat(appendToGroups(1, 2, 3)).containsExactly(1L, 2L, 3L);
-    log.expectRound(scheduler.nowNanos);
-    assertThat(appendToGroups(3, 1, 1, 2)).containsExactly(0L, 0L, 0L, 1L);
-    assertThat(appendToGroups(1)).containsExactly(1L);
-    log.expectRound(scheduler.nowNanos + 4_000_000);
+  void sharesOneSyncAmongTheEntriesOfADeferral() {
+    log.deferSyncs(scheduler.nowNanos + 1_000_000);
+    assertThat(appendToGroups(3, 1, 1, 2)).containsExactly(0L, 0L, 0L, 0L);
+    long syncCount = log.getSyncCount();
+    log.deferSyncs(0);
+    scheduler.runUntilIdle();
+    assertThat(log.getSyncCount()).isEqualTo(syncCount + 1);
     assertThat(appendToGroups(1, 2)).containsExactly(1L, 2L);
   }
 
   @Test
-  void waitsOnlyOnceForGroupThatStopsAppending() {
-    appendToGroups(1, 2, 3);
-    log.expectRound(scheduler.nowNanos);
+  void reportsDurabilityOnlyAfterTheDeferredSync() {
+    log.deferSyncs(scheduler.nowNanos + 1_000_000);
     assertThat(appendToGroups(1, 2)).containsExactly(0L, 0L);
     List<String> events = new ArrayList<>();
     log.runAfterDurable(() -> events.add("durable"));
@@ -96,15 +96,6 @@ class WriteAheadLogTest {
     scheduler.advanceTime(800_000);
     scheduler.runUntilIdle();
     assertThat(events).containsExactly("durable");
-    log.expectRound(scheduler.nowNanos);
-    assertThat(appendToGroups(1, 2)).containsExactly(0L, 1L);
-  }
-
-  @Test
-  void syncsAtOnceLongAfterAnExpectedRound() {
-    appendToGroups(1, 2, 3);
-    log.expectRound(scheduler.nowNanos);
-    scheduler.advanceTime(5_000_000);
     assertThat(appendToGroups(1)).containsExactly(1L);
   }
 
