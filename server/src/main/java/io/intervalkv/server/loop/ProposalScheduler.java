@@ -20,8 +20,14 @@ public final class ProposalScheduler {
   private static final long MAX_BASE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2000);
   private static final int ROUND_TRIP_DIVISOR = 4;
 
-  /** The load at which a loop's rounds are longest. See journal/request-polling.md. */
+  /** The load at which a loop's rounds are longest, on a fast network. See journal/rounds.md. */
   private static final double FULL_REQUESTS_PER_SECOND = 30_000;
+
+  /** With a longer round trip, the load counts more, in proportion to the round trip. */
+  private static final double FAST_ROUND_TRIP_NANOS = 165_000;
+
+  /** At this weight, a third of the full load has the longest rounds. */
+  private static final double MAX_LOAD_WEIGHT = 9;
 
   private static final double RATE_WINDOW_SECONDS = 0.02;
 
@@ -67,13 +73,17 @@ public final class ProposalScheduler {
         LAZY_DELAY_NANOS);
   }
 
-  /** The load counts quadratically, so that a loop with idle time keeps its short rounds. */
+  /**
+   * The load counts quadratically, so that a few clients keep their short rounds. It counts more on
+   * a slower network, where the wait for a round is a smaller part of a request's latency.
+   */
   private static long computeIntervalNanos(long roundTripNanos, double requestsPerSecond) {
     long baseNanos =
         Math.clamp(
             roundTripNanos / ROUND_TRIP_DIVISOR, MIN_INTERVAL_NANOS, MAX_BASE_INTERVAL_NANOS);
     double load = requestsPerSecond / FULL_REQUESTS_PER_SECOND;
-    return Math.min(MAX_INTERVAL_NANOS, baseNanos + (long) (load * load * MAX_INTERVAL_NANOS));
+    double weight = Math.clamp(roundTripNanos / FAST_ROUND_TRIP_NANOS, 1, MAX_LOAD_WEIGHT);
+    return Math.min(MAX_INTERVAL_NANOS, baseNanos + (long) (weight * load * load * MAX_INTERVAL_NANOS));
   }
 
   /** {@code listener} receives the monotonic start time of each aligned round, a round ahead. */

@@ -14,8 +14,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProposalSchedulerTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final RoundClock clock = new RoundClock();
+  private long roundTripNanos = 2_000_000;
   private final ProposalScheduler scheduler =
-      ProposalScheduler.createPaced(loop, clock, () -> 2_000_000);
+      ProposalScheduler.createPaced(loop, clock, () -> roundTripNanos);
   private final long startNanos = loop.getMonotonicNanos();
   private final List<Long> proposalMicros = new ArrayList<>();
 
@@ -48,8 +49,18 @@ class ProposalSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1000", "15, 1500", "25, 3278", "100, 4000"})
-  void extendsIntervalWithLoadUpToItsMaximum(int requestsPerMilli, long expectedMicros) {
+  @CsvSource({
+    "100, 1, 1000",
+    "100, 15, 1200",
+    "100, 25, 2978",
+    "100, 100, 4000",
+    "2000, 1, 1000",
+    "1000, 10, 2944",
+    "2000, 15, 4000"
+  })
+  void extendsIntervalWithLoadAndRoundTripUpToItsMaximum(
+      long roundTripMicros, int requestsPerMilli, long expectedMicros) {
+    roundTripNanos = 1000 * roundTripMicros;
     for (int index = 0; index < 300 * requestsPerMilli; index++) {
       addProposal();
       scheduler.requestRound();
@@ -92,7 +103,7 @@ class ProposalSchedulerTest {
     addProposal();
     scheduler.requestRound();
     loop.advanceMillis(5);
-    assertThat(proposalMicros).containsExactly(0L, 501L);
+    assertThat(proposalMicros).containsExactly(0L, 514L);
   }
 
   @Test
