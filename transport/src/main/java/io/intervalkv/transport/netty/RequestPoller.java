@@ -13,6 +13,9 @@ final class RequestPoller {
   /** A shorter deferral would save fewer wake-ups than its timer causes. */
   static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
+  /** Bounds the time between two polls, however distant the deadline is. */
+  private static final int MAX_SKIPPED_POLL_COUNT = 3;
+
   private final EventLoop loop;
   private final Runnable timerTask;
 
@@ -21,6 +24,12 @@ final class RequestPoller {
 
   private long deadlineNanos;
   private long nextPollNanos;
+
+  /** The loop's busy time at the start of the latest deferral. */
+  private long startBusyNanos;
+
+  /** Bounds the polls before the one at the deadline. */
+  private long maxEarlyPollCount;
 
   /**
    * @param timerTask must call {@link #tryStartPoll} too, because Netty runs an overdue timer of an
@@ -40,6 +49,11 @@ final class RequestPoller {
     long nowNanos = loop.getMonotonicNanos();
     if (!isDeferring && deadlineNanos - nowNanos >= MIN_DELAY_NANOS) {
       isDeferring = true;
+      // Polling begins only as early as the work of the previous round suggests. One early poll
+      // remains, so that the requests that other loops read arrive before the deadline.
+      long busyNanos = loop.getBusyNanos();
+      maxEarlyPollCount = Math.max(1, (busyNanos - startBusyNanos) / INTERVAL_NANOS);
+      startBusyNanos = busyNanos;
       schedulePoll(nowNanos);
     }
   }
@@ -63,7 +77,8 @@ final class RequestPoller {
   /** Polls are whole intervals before the deadline, so that the last one has little to deliver. */
   private void schedulePoll(long nowNanos) {
     long intervalCount = Math.max(0, deadlineNanos - nowNanos - MIN_DELAY_NANOS) / INTERVAL_NANOS;
-    nextPollNanos = deadlineNanos - intervalCount * INTERVAL_NANOS;
+    long skippedCount = Math.min(MAX_SKIPPED_POLL_COUNT, Math.max(0, intervalCount - maxEarlyPollCount));
+    nextPollNanos = deadlineNanos - (intervalCount - skippedCount) * INTERVAL_NANOS;
     loop.schedule(nextPollNanos - nowNanos, timerTask);
   }
 }

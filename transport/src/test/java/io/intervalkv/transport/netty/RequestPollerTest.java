@@ -14,8 +14,17 @@ class RequestPollerTest {
 
   @Test
   void pollsAtWholeIntervalsBeforeTheDeadline() {
+    loop.addBusyTime(Duration.ofMillis(3));
     assertThat(listPollMicros(2600)).containsExactly(600, 1600, 2600);
+    loop.addBusyTime(Duration.ofMillis(3));
     assertThat(listPollMicros(2100)).containsExactly(1100, 2100);
+  }
+
+  @Test
+  void startsPollingOnlyAsEarlyAsThePreviousRoundWasBusy() {
+    loop.addBusyTime(Duration.ofNanos(2_500_000));
+    assertThat(listPollMicros(4000)).containsExactly(2000, 3000, 4000);
+    assertThat(listPollMicros(4000)).containsExactly(3000, 4000);
   }
 
   @Test

@@ -22,6 +22,7 @@ public final class ManualEventLoop implements EventLoop {
   private long wallClockOffsetMicros = WALL_CLOCK_ORIGIN_MICROS;
   private long nextSequence;
   private long runCount;
+  private long busyNanos;
 
   public ManualEventLoop() {
     this(1);
@@ -73,6 +74,15 @@ public final class ManualEventLoop implements EventLoop {
 
   public int getTaskCount() {
     return tasks.size();
+  }
+
+  public void addBusyTime(Duration duration) {
+    busyNanos += duration.toNanos();
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return busyNanos;
   }
 
   @Override
