@@ -13,7 +13,10 @@ public interface EventLoop {
     void cancel();
   }
 
-  /** Returns a time that never decreases. Its origin is arbitrary, but it is positive. */
+  /**
+   * Returns a time that never decreases. Its origin is arbitrary, but it is positive. On a node and
+   * in the simulator, it does not advance during a task, a timer or the handling of a frame.
+   */
   long getMonotonicNanos();
 
   /** Returns this machine's time since the Unix epoch, which may be wrong and may jump. */

@@ -83,7 +83,8 @@ public final class ProposalScheduler {
             roundTripNanos / ROUND_TRIP_DIVISOR, MIN_INTERVAL_NANOS, MAX_BASE_INTERVAL_NANOS);
     double load = requestsPerSecond / FULL_REQUESTS_PER_SECOND;
     double weight = Math.clamp(roundTripNanos / FAST_ROUND_TRIP_NANOS, 1, MAX_LOAD_WEIGHT);
-    return Math.min(MAX_INTERVAL_NANOS, baseNanos + (long) (weight * load * load * MAX_INTERVAL_NANOS));
+    return Math.min(
+        MAX_INTERVAL_NANOS, baseNanos + (long) (weight * load * load * MAX_INTERVAL_NANOS));
   }
 
   /** {@code listener} receives the monotonic start time of each aligned round, a round ahead. */

@@ -1,7 +1,5 @@
 package io.intervalkv.server.node;
 
-import io.intervalkv.server.loop.SyncPacer;
-import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -12,12 +10,14 @@ import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.damage.DamageMonitor;
 import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.loop.IntentBudget;
 import io.intervalkv.server.loop.ParticipantMonitor;
 import io.intervalkv.server.loop.ProposalScheduler;
 import io.intervalkv.server.loop.RowCache;
+import io.intervalkv.server.loop.SyncPacer;
 import io.intervalkv.server.metadata.MetadataStateMachine;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.peer.LoopHealth;
@@ -34,6 +34,7 @@ import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.leader.DataShard;
 import io.intervalkv.server.statemachine.StateMachine;
+import io.intervalkv.server.time.ClockSampler;
 import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
@@ -73,6 +74,7 @@ final class LoopRuntime
   private final LoopDiagnostics diagnostics;
   private final ProposalScheduler proposalScheduler;
   private final SyncPacer syncPacer;
+  private final ClockSampler clockSampler;
   private ClusterMap map;
   private boolean isOverloaded;
 
@@ -110,6 +112,7 @@ final class LoopRuntime
     this.syncPacer =
         new SyncPacer(loop, endpoint, this::getRoundTripNanos, storage.getLog()::deferSyncs);
     proposalScheduler.setAlignedRoundListener(syncPacer::recordProposals);
+    this.clockSampler = new ClockSampler(loop, node.clock);
     this.sampler = new LoopSampler(tuning.failureDetection(), loop, endpoint, peerMonitor);
     this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, endpoint);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
@@ -305,12 +308,12 @@ final class LoopRuntime
 
   @Override
   public long getClusterMicros() {
-    return node.clock.getVersionMicros();
+    return clockSampler.getVersionMicros();
   }
 
   @Override
   public long getLatestClusterMicros() {
-    return node.clock.getLatestMicros();
+    return clockSampler.getLatestMicros();
   }
 
   @Override
@@ -325,7 +328,7 @@ final class LoopRuntime
 
   @Override
   public void observeLoggedTime(long micros) {
-    node.clock.observeLoggedTime(micros);
+    clockSampler.observeLoggedTime(micros);
   }
 
   @Override
@@ -454,9 +457,7 @@ final class LoopRuntime
 
   @Override
   public long getServerMicros() {
-    return node.clock.isUsable()
-        ? node.clock.getEarliestMicros()
-        : -Math.max(0, loop.getWallClockMicros());
+    return clockSampler.getServerMicros();
   }
 
   @Override

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs no task and no timer once the node is stopping. After a fatal error the state may be
  * inconsistent, and must not reach the disk or a peer while the threads shut down.
+ *
+ * <p>A task, a timer or the handling of a frame is an <em>event</em>. As in the simulator, the
+ * monotonic time does not advance during one, so a batch of requests needs one read of the clock.
  */
 final class GuardedEventLoop implements EventLoop {
   /** After this time, another thread leaves the remaining tasks to the loop's own. */
@@ -22,6 +25,12 @@ final class GuardedEventLoop implements EventLoop {
   private final ArrayDeque<Runnable> inlineTasks = new ArrayDeque<>();
   private @Nullable Thread inlineThread;
 
+  // The same holds for eventThread.
+  private @Nullable Thread eventThread;
+
+  /** The time of the present event, or 0 until it is first needed. */
+  private long eventNanos;
+
   GuardedEventLoop(NettyEventLoop delegate, TaskGuard guard) {
     this.delegate = delegate;
     this.guard = guard;
@@ -29,7 +38,13 @@ final class GuardedEventLoop implements EventLoop {
 
   @Override
   public long getMonotonicNanos() {
-    return delegate.getMonotonicNanos();
+    if (eventThread != Thread.currentThread()) {
+      return delegate.getMonotonicNanos();
+    }
+    if (eventNanos == 0) {
+      eventNanos = delegate.getMonotonicNanos();
+    }
+    return eventNanos;
   }
 
   @Override
@@ -78,11 +93,11 @@ final class GuardedEventLoop implements EventLoop {
   }
 
   private void runInlineTasks(Runnable firstTask) {
-    long deadlineNanos = getMonotonicNanos() + MAX_INLINE_NANOS;
+    long deadlineNanos = delegate.getMonotonicNanos() + MAX_INLINE_NANOS;
     inlineThread = Thread.currentThread();
     try {
-      guardTask(firstTask).run();
-      while (!inlineTasks.isEmpty() && getMonotonicNanos() < deadlineNanos) {
+      runEvent(firstTask);
+      while (!inlineTasks.isEmpty() && delegate.getMonotonicNanos() < deadlineNanos) {
         inlineTasks.remove().run();
       }
     } catch (Throwable error) {
@@ -96,7 +111,11 @@ final class GuardedEventLoop implements EventLoop {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
-    return delegate.schedule(delayNanos, guardTask(task));
+    long elapsedNanos =
+        eventThread == Thread.currentThread() && eventNanos != 0
+            ? delegate.getMonotonicNanos() - eventNanos
+            : 0;
+    return delegate.schedule(Math.max(0, delayNanos - elapsedNanos), guardTask(task));
   }
 
   @Override
@@ -104,11 +123,31 @@ final class GuardedEventLoop implements EventLoop {
     delegate.deferRequests(deadlineNanos);
   }
 
-  private Runnable guardTask(Runnable task) {
-    return () -> {
-      if (guard.admitTask()) {
-        task.run();
+  /** Returns whether the caller may handle an event. If so, it must call {@link #finishEvent}. */
+  boolean tryStartEvent() {
+    if (!guard.admitTask()) {
+      return false;
+    }
+    eventThread = Thread.currentThread();
+    eventNanos = 0;
+    return true;
+  }
+
+  void finishEvent() {
+    eventThread = null;
+  }
+
+  void runEvent(Runnable handler) {
+    if (tryStartEvent()) {
+      try {
+        handler.run();
+      } finally {
+        finishEvent();
       }
-    };
+    }
+  }
+
+  private Runnable guardTask(Runnable task) {
+    return () -> runEvent(task);
   }
 }

@@ -5,37 +5,37 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.diagnostics.Trace;
 
 /**
- * Drops a connection's events once the node is stopping. Socket input does not pass through the
- * {@link GuardedEventLoop}, and must not be answered from the state that a fatal error has left.
+ * Drops a connection's events once the node is stopping. Socket input is no task of the {@link
+ * GuardedEventLoop}, and must not be answered from the state that a fatal error has left.
  */
 final class GuardedListener implements ConnectionListener {
   private final ConnectionListener delegate;
-  private final TaskGuard guard;
+  private final GuardedEventLoop loop;
 
-  GuardedListener(ConnectionListener delegate, TaskGuard guard) {
+  GuardedListener(ConnectionListener delegate, GuardedEventLoop loop) {
     this.delegate = delegate;
-    this.guard = guard;
+    this.loop = loop;
   }
 
   @Override
   public void handleFrame(BinaryReader frame) {
-    if (guard.admitTask()) {
-      delegate.handleFrame(frame);
+    if (loop.tryStartEvent()) {
+      try {
+        delegate.handleFrame(frame);
+      } finally {
+        loop.finishEvent();
+      }
     }
   }
 
   @Override
   public void handleTrace(Trace trace) {
-    if (guard.admitTask()) {
-      delegate.handleTrace(trace);
-    }
+    loop.runEvent(() -> delegate.handleTrace(trace));
   }
 
   @Override
   public void handleClose(String reason, boolean isRefused) {
-    if (guard.admitTask()) {
-      delegate.handleClose(reason, isRefused);
-    }
+    loop.runEvent(() -> delegate.handleClose(reason, isRefused));
   }
 
   @Override

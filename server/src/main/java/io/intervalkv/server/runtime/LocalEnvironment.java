@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The sockets, threads, files and RocksDB databases of a node. */
@@ -48,6 +49,7 @@ final class LocalEnvironment implements NodeEnvironment {
   private final List<LoopResources> loops = new ArrayList<>();
   private final LoopGroup loopGroup = new LoopGroup();
   private final List<NettyEventLoop> nettyLoops = new ArrayList<>();
+  private final List<GuardedEventLoop> guardedLoops = new ArrayList<>();
   private final List<ThreadExecutor> executors = new ArrayList<>();
   private final ScheduledThreadPoolExecutor probeThread =
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("scheduling-probe").factory());
@@ -79,6 +81,7 @@ final class LocalEnvironment implements NodeEnvironment {
     nettyLoops.add(nettyLoop);
     nettyLoop.execute(nettyLoop::enableInlineTasks);
     GuardedEventLoop loop = new GuardedEventLoop(nettyLoop, guard);
+    guardedLoops.add(loop);
     StateExecutors stateExecutors =
         new StateExecutors(
             createExecutor(name + "-write", 1, loop::execute),
@@ -88,7 +91,7 @@ final class LocalEnvironment implements NodeEnvironment {
         new LoopResources(
             loop,
             (address, handshake, listener) ->
-                nettyLoop.connect(address, handshake, new GuardedListener(listener, guard)),
+                nettyLoop.connect(address, handshake, new GuardedListener(listener, loop)),
             createExecutor(name + "-log", 1, loop::executeInlineIfIdle),
             stateExecutors,
             directory.openLogDirectory(loops.size()),
@@ -136,21 +139,23 @@ final class LocalEnvironment implements NodeEnvironment {
           NettyServer.listen(
               listenAddress,
               nettyLoops,
-              acceptors.stream().map(this::guardAcceptor).toList(),
+              IntStream.range(0, acceptors.size())
+                  .mapToObj(index -> guardAcceptor(acceptors.get(index), guardedLoops.get(index)))
+                  .toList(),
               connectionLimits);
     } catch (BindException exception) {
       throw new NodeStartupException(String.valueOf(exception.getMessage()), exception);
     }
   }
 
-  private Acceptor guardAcceptor(Acceptor acceptor) {
+  private Acceptor guardAcceptor(Acceptor acceptor, GuardedEventLoop loop) {
     return new Acceptor() {
       @Override
       public ConnectionListener accept(Handshake handshake, Connection connection) {
         if (!guard.admitTask()) {
           throw new ConnectionRefusedException("the node is stopping");
         }
-        return new GuardedListener(acceptor.accept(handshake, connection), guard);
+        return new GuardedListener(acceptor.accept(handshake, connection), loop);
       }
 
       @Override

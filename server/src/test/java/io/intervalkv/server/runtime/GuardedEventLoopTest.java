@@ -67,6 +67,32 @@ class GuardedEventLoopTest {
     assertThat(taskNumbers).isEmpty();
   }
 
+  @Test
+  void advancesTimeOnlyBetweenEvents() {
+    CompletableFuture<List<Long>> times = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          long firstNanos = loop.getMonotonicNanos();
+          while (nettyLoop.getMonotonicNanos() == firstNanos) {
+            Thread.onSpinWait();
+          }
+          long secondNanos = loop.getMonotonicNanos();
+          long otherThreadNanos = CompletableFuture.supplyAsync(loop::getMonotonicNanos).join();
+          loop.schedule(
+              1_000_000,
+              () ->
+                  times.complete(
+                      List.of(
+                          secondNanos - firstNanos,
+                          otherThreadNanos - firstNanos,
+                          loop.getMonotonicNanos() - firstNanos)));
+        });
+
+    assertThat(times.join().get(0)).isZero();
+    assertThat(times.join().get(1)).isPositive();
+    assertThat(times.join().get(2)).isGreaterThanOrEqualTo(1_000_000);
+  }
+
   private void submitChainedTask(int taskNumber) {
     loop.execute(
         () -> {

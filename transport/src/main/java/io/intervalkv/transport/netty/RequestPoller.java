@@ -77,7 +77,8 @@ final class RequestPoller {
   /** Polls are whole intervals before the deadline, so that the last one has little to deliver. */
   private void schedulePoll(long nowNanos) {
     long intervalCount = Math.max(0, deadlineNanos - nowNanos - MIN_DELAY_NANOS) / INTERVAL_NANOS;
-    long skippedCount = Math.min(MAX_SKIPPED_POLL_COUNT, Math.max(0, intervalCount - maxEarlyPollCount));
+    long skippedCount =
+        Math.min(MAX_SKIPPED_POLL_COUNT, Math.max(0, intervalCount - maxEarlyPollCount));
     nextPollNanos = deadlineNanos - (intervalCount - skippedCount) * INTERVAL_NANOS;
     loop.schedule(nextPollNanos - nowNanos, timerTask);
   }
