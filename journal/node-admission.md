@@ -91,3 +91,32 @@ took over 500 ms. Simulated, with 16 and 8 seeds:
 | **Ignore a period in which the loop did not run for 40 ms** | 24 to 35 | As before |
 
 Shorter stalls still raise the threshold.
+
+## Saturation as the only signal
+
+On 90 servers with stalling hosts, the release refused 8% of 150,000/s while its servers were half idle (a figure of the design documents). One loop iteration above 12 ms
+raised a threshold to the lowest admitted priority, and only stalls above 40 ms were ignored. The level needs about 600 ms to return to 0, so on a host that stalls every
+100 ms it never did. The log's threshold had the same flaw for a step of the latency.
+
+`SaturationDetector` now decides when throttling starts, in nodes, proxies and sessions. The controllers are unchanged once it has.
+
+- **A loop** is saturated if its delay exceeds the time for which its thread did not run since the queue was last short. That is the delay that the queue would have had without stalls.
+- **A session** has no CPU clock, because its loop moves between threads. The first long iteration counts as a stall, and a longer one after it as saturation.
+- **The log** is saturated if the delay of answered prepares keeps rising after its first 96 ms. A log that answers nothing is stalled.
+- **A standing queue** of a loop counts after 500 ms whatever its cause, which covers a fixed concurrency and a machine without idle cores.
+
+`StalledHostsTest`, simulated, seeds 1 to 4:
+
+| Scenario | Before | After |
+|---|---|---|
+| All hosts stall a fifth of the time, for 2 to 50 ms: reads that nodes refused | 15, 62, 64, 217 | 0, and no threshold |
+| Syncs step to 60 ms: committed of 1,500 | 776, 1,208, 1,368, 1,472 | All |
+| The round trip steps to 80 ms: the same | 714, 811, 841, 1,500 | All |
+
+What failed:
+
+- Counting a node's first long iteration as a step, like a session's. One flooded shard then committed 15 to 65 transactions instead of over 1,600: its leader missed heartbeats before
+  it throttled, and each successor got the whole backlog. With the CPU clock alone, 1 of 8 seeds still collapsed. So a session now sends no new transaction to a leader that has a threshold and is silent.
+- Starting at 12 or 16 ms of unexplained delay instead of 24. That passed `OverloadTest`, but the burst after the stall of *another* machine started throttling in 4 and 2 of 4 seeds.
+- Learning a slow link from a latency that stays within 25% while throttling. It varies by whole round trips, so that rarely held. Prepares that arrive behind fewer than 8 others now show it directly.
+  Using their latency also when it is low delayed the reaction to saturated links, and one seed lost half its goodput.

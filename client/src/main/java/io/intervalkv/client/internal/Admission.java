@@ -151,10 +151,13 @@ final class Admission extends SessionLoad.BacklogEntry {
     int threshold = session.getLoad().getAdmissionThreshold();
     for (T access : accesses) {
       int shardId = shardIdGetter.applyAsInt(access);
-      threshold =
-          Math.max(
-              threshold,
-              session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(nowNanos));
+      int leaderThreshold =
+          session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(nowNanos);
+      // The threshold of a leader that is too overloaded to reply is out of date.
+      if (leaderThreshold > 0 && session.getRouter().getOverdueNanos(shardId) > 0) {
+        return Integer.MAX_VALUE;
+      }
+      threshold = Math.max(threshold, leaderThreshold);
     }
     return threshold;
   }

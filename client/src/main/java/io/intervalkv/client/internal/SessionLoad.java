@@ -1,7 +1,7 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.protocol.flow.DelayController;
 import io.intervalkv.protocol.flow.IterationSampler;
+import io.intervalkv.protocol.flow.LoopThrottle;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
@@ -76,12 +76,13 @@ final class SessionLoad {
     abstract boolean isIdle();
   }
 
-  private final DelayController controller =
-      new DelayController(2 * FlowControlSettings.DEFAULT.loopDelayNanos());
+  private final LoopThrottle throttle =
+      new LoopThrottle(
+          2 * FlowControlSettings.DEFAULT.loopDelayNanos(), /* areStallsMeasured= */ false);
   private final EventLoop loop;
   private final StartQueue startQueue;
   private final IterationSampler sampler;
-  final Priorities priorities = new Priorities();
+  Priorities priorities = new Priorities();
 
   // The backlog, beside the start queue. A fixed concurrency bounds the sum of these sizes.
   private final IntrusiveList<BacklogEntry> waitingAttempts = new IntrusiveList<>();
@@ -127,14 +128,15 @@ final class SessionLoad {
     sampler =
         new IterationSampler(
             loop,
-            (iterationNanos, elapsedNanos, minPriority) -> {
-              controller.addSample(iterationNanos, elapsedNanos, minPriority);
-              return controller.getThreshold() > 0;
+            loop::getMonotonicNanos,
+            (iterationNanos, stallNanos, elapsedNanos, minPriority) -> {
+              throttle.addSample(iterationNanos, stallNanos, elapsedNanos, minPriority);
+              return throttle.getThreshold() > 0;
             });
   }
 
   int getAdmissionThreshold() {
-    return controller.getThreshold();
+    return throttle.getThreshold();
   }
 
   void markWaiting(BacklogEntry entry) {
@@ -273,6 +275,7 @@ final class SessionLoad {
 
   private void startShedding() {
     isShedding = true;
+    priorities = new Priorities(); // The refused attempts must not lower the odds of new ones.
     int excessCount = waitingAttempts.getSize() - LARGE_BACKLOG_COUNT;
     for (BacklogEntry entry : waitingAttempts) {
       if (excessCount-- <= 0) {

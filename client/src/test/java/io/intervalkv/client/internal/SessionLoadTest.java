@@ -109,11 +109,14 @@ class SessionLoadTest {
       long iterationMillis, boolean isSheddingExpected) {
     ManualEventLoop loop = new ManualEventLoop();
     SessionLoad load = createLoad(loop);
-    for (int index = 0; index < 32; index++) {
-      load.recordAdmission(Priorities.SCALE);
+    // One long iteration is a stall, and a longer second one shows saturation.
+    for (int factor = 1; factor <= 2; factor++) {
+      for (int index = 0; index < 32; index++) {
+        load.recordAdmission(Priorities.SCALE);
+      }
+      loop.advanceClocks(Duration.ofMillis(factor * iterationMillis));
+      loop.runTask();
     }
-    loop.advanceClocks(Duration.ofMillis(iterationMillis));
-    loop.advanceMillis(0);
 
     for (int index = 0; index < 60_000; index++) {
       long nowNanos = loop.getMonotonicNanos() + TimeUnit.MICROSECONDS.toNanos(10L * index);

@@ -11,9 +11,6 @@ public final class DelayController {
   private static final double PROPORTIONAL_GAIN = 1 / 4.0;
   private static final double INTEGRAL_GAIN = 1 / 32.0;
 
-  /** A single delay below this, such as by a preemption, starts no throttling. */
-  private static final double MIN_SINGLE_DELAY_RATIO = 1.5;
-
   private static final double MIN_DELAY_RATIO = 1 / 32.0;
 
   /** A level this far below all admitted priorities refuses nothing. */
@@ -42,15 +39,19 @@ public final class DelayController {
    *
    * @param minPriority the lowest one that the period has admitted, or 0; a threshold below it has
    *     no effect
+   * @param isSaturated the result of a {@link SaturationDetector}; only it starts the throttling
    */
-  public void addSample(long delayNanos, long elapsedNanos, int minPriority) {
+  public void addSample(long delayNanos, long elapsedNanos, int minPriority, boolean isSaturated) {
     double ratio = Math.min((double) delayNanos / targetNanos, MAX_DELAY_RATIO);
     double periodRatio = Math.min((double) elapsedNanos / targetNanos, MAX_DELAY_RATIO);
     double minLevel = (double) minPriority / Priorities.SCALE;
-    if (ratio > (previousRatio > 1 ? 1 : MIN_SINGLE_DELAY_RATIO)
-        && level < minLevel - INEFFECTIVE_LEVEL_DISTANCE) {
-      level = minLevel;
-      previousRatio = 1;
+    if (ratio > 1 && level < minLevel - INEFFECTIVE_LEVEL_DISTANCE) {
+      if (isSaturated) {
+        level = minLevel;
+        previousRatio = 1;
+      } else {
+        ratio = 1;
+      }
     }
     if (level > 0) {
       // The logarithm makes an idle loop reopen as fast as an overloaded one closes.

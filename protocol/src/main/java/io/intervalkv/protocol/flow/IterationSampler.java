@@ -4,6 +4,7 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 
 /**
  * Times one iteration of an event loop in each interval, which is how long its input waits. It runs
@@ -16,15 +17,17 @@ public final class IterationSampler {
   public interface Listener {
     /**
      * @param iterationNanos 0 if the period had too few requests to be the cause of any delay
+     * @param stallNanos the part of {@code elapsedNanos} in which the loop's thread did not run
      * @param elapsedNanos the time since the previous sample
      * @param minPriority the lowest recently admitted one, or 0 if the period has admitted hardly
      *     any transaction
      * @return whether sampling must continue even without requests
      */
-    boolean handleSample(long iterationNanos, long elapsedNanos, int minPriority);
+    boolean handleSample(long iterationNanos, long stallNanos, long elapsedNanos, int minPriority);
   }
 
   private final EventLoop loop;
+  private final LongSupplier cpuClock;
   private final Listener listener;
   private boolean isRunning;
   private int requestCount;
@@ -32,10 +35,15 @@ public final class IterationSampler {
   private int nextPriorityIndex;
   private int newTransactionCount;
   private long periodStartNanos;
+  private long periodStartCpuNanos;
   private long iterationStartNanos;
 
-  public IterationSampler(EventLoop loop, Listener listener) {
+  /**
+   * @param cpuClock returns the CPU time of the loop's thread in nanoseconds
+   */
+  public IterationSampler(EventLoop loop, LongSupplier cpuClock, Listener listener) {
     this.loop = loop;
+    this.cpuClock = cpuClock;
     this.listener = listener;
   }
 
@@ -49,6 +57,7 @@ public final class IterationSampler {
     if (++requestCount >= SETTINGS.minRequestCount() && !isRunning) {
       isRunning = true;
       periodStartNanos = loop.getMonotonicNanos();
+      periodStartCpuNanos = cpuClock.getAsLong();
       startSample();
     }
   }
@@ -61,11 +70,14 @@ public final class IterationSampler {
   private void finishSample() {
     long nowNanos = loop.getMonotonicNanos();
     long iterationNanos = nowNanos - iterationStartNanos;
+    long elapsedNanos = nowNanos - periodStartNanos;
+    long cpuNanos = cpuClock.getAsLong();
     boolean isLoaded = requestCount >= SETTINGS.minRequestCount();
     isRunning =
         listener.handleSample(
                 isLoaded ? iterationNanos : 0,
-                nowNanos - periodStartNanos,
+                Math.max(0, elapsedNanos - (cpuNanos - periodStartCpuNanos)),
+                elapsedNanos,
                 isLoaded && newTransactionCount > 1
                     ? Arrays.stream(recentPriorities).min().orElseThrow()
                     : 0)
@@ -73,6 +85,7 @@ public final class IterationSampler {
     requestCount = 0;
     newTransactionCount = 0;
     periodStartNanos = nowNanos;
+    periodStartCpuNanos = cpuNanos;
     if (isRunning && iterationNanos >= SETTINGS.sampleIntervalNanos()) {
       startSample();
     } else if (isRunning) {

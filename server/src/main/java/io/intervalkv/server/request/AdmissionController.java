@@ -2,16 +2,18 @@ package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.flow.DelayController;
 import io.intervalkv.protocol.flow.IterationSampler;
+import io.intervalkv.protocol.flow.LoopThrottle;
 import io.intervalkv.protocol.flow.Priorities;
+import io.intervalkv.protocol.flow.SaturationDetector;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
-import java.util.function.IntConsumer;
 
 /**
- * Decides which new transactions one loop admits. Its threshold follows the time that requests wait
- * for the loop, and the time that prepares wait for the log. See docs/flow-control.md.
+ * Decides which new transactions one loop admits. Once the loop or its log is saturated, its
+ * threshold follows the time that requests wait for the loop, and the time that prepares wait for
+ * the log. See docs/flow-control.md.
  */
 final class AdmissionController {
   private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
@@ -25,11 +27,8 @@ final class AdmissionController {
   /** The log's controller sees only the delay above this, so that it reacts within its target. */
   private static final long IGNORED_LOG_DELAY_NANOS = SETTINGS.logDelayNanos() * 2 / 3;
 
-  /**
-   * A period in which the thread did not run for this long shows a stall, and not the load.
-   * Throttling cannot shorten a stall, and sessions would apply its threshold to the next leader.
-   */
-  private static final long MIN_STALL_NANOS = 4 * SETTINGS.sampleIntervalNanos();
+  /** The estimate of the log's delay takes this long to follow a step of its latency. */
+  private static final long LOG_STEP_NANOS = 2 * SETTINGS.logDelayNanos();
 
   /**
    * A transaction waits for loops about 12 times. Below this timeout, the target delay shrinks in
@@ -52,12 +51,19 @@ final class AdmissionController {
     int getRunningCount();
   }
 
-  private final EventLoop loop;
+  /** Receives the result of each sample. */
+  interface Listener {
+    void handleLoadSample(boolean isQueueGrowing, boolean isLogDelayed, int threshold);
+  }
+
   private final Backlog backlog;
   private final int targetRunningCount;
-  private final IntConsumer thresholdListener;
+  private final Listener listener;
   private final IterationSampler sampler;
-  private final DelayController loopController = new DelayController(SETTINGS.loopDelayNanos());
+  private final LoopThrottle loopThrottle =
+      new LoopThrottle(SETTINGS.loopDelayNanos(), /* areStallsMeasured= */ true);
+  private final SaturationDetector logDetector =
+      new SaturationDetector(SETTINGS.logDelayNanos(), LOG_STEP_NANOS);
   private final DelayController logController =
       new DelayController(SETTINGS.logDelayNanos() - IGNORED_LOG_DELAY_NANOS);
   private final LogDelayEstimator logDelay = new LogDelayEstimator();
@@ -68,19 +74,16 @@ final class AdmissionController {
   private int admittedCount;
   private int pendingPrepareCount;
   private int threshold;
-  private long lastCpuNanos;
 
   /**
    * @param targetRunningCount limits the waits that no latency of a prepare shows: for a stalled
    *     log, and for reads of the disk
    */
-  AdmissionController(
-      EventLoop loop, Backlog backlog, int targetRunningCount, IntConsumer thresholdListener) {
-    this.thresholdListener = thresholdListener;
-    this.loop = loop;
+  AdmissionController(EventLoop loop, Backlog backlog, int targetRunningCount, Listener listener) {
+    this.listener = listener;
     this.backlog = backlog;
     this.targetRunningCount = Math.max(targetRunningCount, SETTINGS.minRequestCount());
-    this.sampler = new IterationSampler(loop, this::updateThreshold);
+    this.sampler = new IterationSampler(loop, loop::getCpuNanos, this::updateThreshold);
   }
 
   int getThreshold() {
@@ -108,9 +111,12 @@ final class AdmissionController {
     return true;
   }
 
-  /** Reports the arrival of a small prepare. {@link #finishPrepare} must follow. */
-  void startPrepare() {
-    pendingPrepareCount++;
+  /**
+   * Reports the arrival of a small prepare. {@link #finishPrepare} must follow. Returns the count
+   * of the earlier ones that are pending.
+   */
+  int startPrepare() {
+    return pendingPrepareCount++;
   }
 
   void finishPrepare() {
@@ -118,34 +124,38 @@ final class AdmissionController {
   }
 
   /** Reports the time from the arrival of a small prepare to its vote. */
-  void recordPrepareLatency(long latencyNanos) {
-    logDelay.addLatency(latencyNanos);
+  void recordPrepareLatency(long latencyNanos, int earlierCount) {
+    logDelay.addLatency(latencyNanos, earlierCount);
   }
 
-  private boolean updateThreshold(long iterationNanos, long elapsedNanos, int minPriority) {
+  private boolean updateThreshold(
+      long iterationNanos, long stallNanos, long elapsedNanos, int minPriority) {
     int runningCount = backlog.getRunningCount();
+    long countDelayNanos = SETTINGS.logDelayNanos() * runningCount / targetRunningCount;
     long logDelayNanos =
         Math.max(
             logDelay.finishPeriod(
-                elapsedNanos,
-                admittedCount,
-                runningCount,
-                pendingPrepareCount > 0,
-                logController.getThreshold() > 0),
-            SETTINGS.logDelayNanos() * runningCount / targetRunningCount);
+                elapsedNanos, admittedCount, runningCount, pendingPrepareCount > 0),
+            countDelayNanos);
     admittedCount = 0;
-    long cpuNanos = loop.getCpuNanos();
-    long offCpuNanos = elapsedNanos - (cpuNanos - lastCpuNanos);
-    lastCpuNanos = cpuNanos;
-    if (offCpuNanos >= MIN_STALL_NANOS) {
-      return threshold > 0;
-    }
     long loopDelayNanos = iterationNanos + backlog.getQueueDelayNanos();
-    loopController.addSample((long) (delayWeight * loopDelayNanos), elapsedNanos, minPriority);
+    loopThrottle.addSample(
+        (long) (delayWeight * loopDelayNanos),
+        (long) (delayWeight * stallNanos),
+        elapsedNanos,
+        minPriority);
+    // A standing delay of the log can be the latency of a link, so only its growth counts.
+    logDetector.addSample(logDelay.getConfirmedDelayNanos(), /* stallNanos= */ 0, elapsedNanos);
     logController.addSample(
-        Math.max(0, logDelayNanos - IGNORED_LOG_DELAY_NANOS), elapsedNanos, minPriority);
-    threshold = Math.max(loopController.getThreshold(), logController.getThreshold());
-    thresholdListener.accept(threshold);
+        Math.max(0, logDelayNanos - IGNORED_LOG_DELAY_NANOS),
+        elapsedNanos,
+        minPriority,
+        logDetector.hasSustainedGrowth() || runningCount > targetRunningCount);
+    threshold = Math.max(loopThrottle.getThreshold(), logController.getThreshold());
+    listener.handleLoadSample(
+        loopThrottle.isQueueGrowing() || logDetector.isGrowing(),
+        logDelayNanos > SETTINGS.logDelayNanos(),
+        threshold);
     return threshold > 0;
   }
 }

@@ -24,6 +24,10 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
   TransferQueue.@Nullable Transfer transfer;
   boolean isLatencySample;
   boolean isSmallPrepare;
+
+  /** The small prepares that were pending on the loop when this one arrived. */
+  int earlierPrepareCount;
+
   private boolean isBlocked;
 
   InboundRequest(

@@ -10,8 +10,10 @@ final class LogDelayEstimator {
 
   private static final double RATE_PERIOD_NANOS = 100e6;
 
-  /** Throttling shows in the latency after this many times that latency. */
-  private static final int STEADY_LATENCY_COUNT = 3;
+  private static final int UNQUEUED_SAMPLE_COUNT = 5;
+
+  /** Without pending prepares, the samples expire after this many times their latency. */
+  private static final int EXPIRY_LATENCY_COUNT = 3;
 
   private final long[] latencySamples = new long[SAMPLE_COUNT];
   private int nextSampleIndex;
@@ -20,19 +22,31 @@ final class LogDelayEstimator {
   /** The part of {@link #nanosSinceSample} for which prepares have been pending without a gap. */
   private long pendingNanos;
 
+  private long confirmedDelayNanos;
   private int previousRunningCount;
   private double repliesPerNanosecond;
 
-  /** The latency of a prepare that waits behind no other: round trips, pacing and syncs. */
+  /** The lowest median latency, which consists of round trips, pacing and syncs. */
   private long unloadedLatencyNanos;
 
-  // The period of throttling in which the latency has not changed.
-  private long steadyNanos;
-  private long steadyLatencyNanos;
-  private int maxSteadyRunningCount;
+  /**
+   * The latest latencies of prepares that arrived behind hardly any other. If they are high, a link
+   * or a disk is slow, and throttling would not lower them.
+   */
+  private final long[] unqueuedSamples = new long[UNQUEUED_SAMPLE_COUNT];
 
-  /** Reports the time from the arrival of a small prepare to its vote. */
-  void addLatency(long latencyNanos) {
+  private int nextUnqueuedIndex;
+
+  /**
+   * Reports the time from the arrival of a small prepare to its vote.
+   *
+   * @param earlierCount the prepares that were pending at that arrival
+   */
+  void addLatency(long latencyNanos, int earlierCount) {
+    if (earlierCount < FlowControlSettings.DEFAULT.minRequestCount()) {
+      unqueuedSamples[nextUnqueuedIndex] = latencyNanos;
+      nextUnqueuedIndex = (nextUnqueuedIndex + 1) % UNQUEUED_SAMPLE_COUNT;
+    }
     if (unloadedLatencyNanos == 0) {
       unloadedLatencyNanos = latencyNanos;
       Arrays.fill(latencySamples, latencyNanos);
@@ -43,57 +57,43 @@ final class LogDelayEstimator {
     pendingNanos = 0;
   }
 
+  /** Like {@link #finishPeriod}, but a log that answers nothing is stalled, and adds no delay. */
+  long getConfirmedDelayNanos() {
+    return confirmedDelayNanos;
+  }
+
   /** Ends a period, and returns the delay, which may be negative. */
   long finishPeriod(
-      long elapsedNanos,
-      int admittedCount,
-      int runningCount,
-      boolean hasPendingPrepare,
-      boolean isThrottling) {
-    long[] sortedSamples = latencySamples.clone();
-    Arrays.sort(sortedSamples);
-    long medianNanos = sortedSamples[SAMPLE_COUNT / 2];
+      long elapsedNanos, int admittedCount, int runningCount, boolean hasPendingPrepare) {
+    long medianNanos = computeMedian(latencySamples);
     int replyCount = Math.max(0, admittedCount + previousRunningCount - runningCount);
     previousRunningCount = runningCount;
     repliesPerNanosecond =
         (repliesPerNanosecond * RATE_PERIOD_NANOS + replyCount)
             / (RATE_PERIOD_NANOS + elapsedNanos);
     unloadedLatencyNanos = Math.min(unloadedLatencyNanos, medianNanos);
+    long unqueuedNanos = Math.min(computeMedian(unqueuedSamples), medianNanos);
+    boolean isPathSlow = unqueuedNanos > FlowControlSettings.DEFAULT.logDelayNanos();
 
     // Little's law predicts the delay before a reply shows it, but includes waits for hot keys.
-    long toleratedNanos = 2 * unloadedLatencyNanos;
+    long toleratedNanos = 2 * (isPathSlow ? unqueuedNanos : unloadedLatencyNanos);
     double predictedNanos =
         runningCount / Math.max(repliesPerNanosecond, Double.MIN_NORMAL) - (double) toleratedNanos;
     // Without prepares, the absence of samples shows no delay, and old samples expire.
     pendingNanos = hasPendingPrepare ? pendingNanos : 0;
     boolean isMedianCurrent =
-        hasPendingPrepare || nanosSinceSample <= STEADY_LATENCY_COUNT * medianNanos;
-    long measuredNanos = Math.max(isMedianCurrent ? medianNanos : 0, pendingNanos) - toleratedNanos;
-    raiseUnloadedLatency(elapsedNanos, medianNanos, runningCount, isThrottling);
+        hasPendingPrepare || nanosSinceSample <= EXPIRY_LATENCY_COUNT * medianNanos;
+    long answeredNanos = (isMedianCurrent ? medianNanos : 0) - toleratedNanos;
+    confirmedDelayNanos = Math.min((long) predictedNanos, 4 * answeredNanos);
+    long measuredNanos = Math.max(answeredNanos, pendingNanos - toleratedNanos);
     nanosSinceSample += elapsedNanos;
     pendingNanos += elapsedNanos;
     return Math.min((long) predictedNanos, 4 * measuredNanos);
   }
 
-  /**
-   * A latency that remains when throttling has left a quarter of the running requests is no queue.
-   * At half, the peak of a real queue still passed this check.
-   */
-  private void raiseUnloadedLatency(
-      long elapsedNanos, long medianNanos, int runningCount, boolean isThrottling) {
-    steadyNanos += elapsedNanos;
-    if (!isThrottling
-        || Math.abs(medianNanos - steadyLatencyNanos) > steadyLatencyNanos / 4
-        || nanosSinceSample > medianNanos) {
-      steadyLatencyNanos = medianNanos;
-      steadyNanos = 0;
-      maxSteadyRunningCount = 0;
-    }
-    maxSteadyRunningCount = Math.max(maxSteadyRunningCount, runningCount);
-    if (steadyNanos > STEADY_LATENCY_COUNT * medianNanos
-        && runningCount
-            <= maxSteadyRunningCount / 4 + FlowControlSettings.DEFAULT.minRequestCount()) {
-      unloadedLatencyNanos = medianNanos;
-    }
+  private static long computeMedian(long[] samples) {
+    long[] sortedSamples = samples.clone();
+    Arrays.sort(sortedSamples);
+    return sortedSamples[samples.length / 2];
   }
 }

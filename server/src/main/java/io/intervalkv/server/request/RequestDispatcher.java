@@ -66,8 +66,17 @@ public final class RequestDispatcher {
 
     long getRoundTripNanos();
 
-    /** Reports whether the loop has an admission threshold. */
+    /**
+     * Reports whether the loop has an admission threshold, or its own entries may be queuing on its
+     * links.
+     */
     default void setOverloaded(boolean isOverloaded) {}
+
+    /**
+     * Reports that the load, and not a stall, lengthens the queue of the loop or of its log. It is
+     * called for each such sample, first before the loop has a threshold.
+     */
+    default void reportQueueGrowth() {}
   }
 
   private final EventLoop loop;
@@ -90,10 +99,7 @@ public final class RequestDispatcher {
     this.blockedRequests = new BlockedRequests(limits);
     this.admission =
         new AdmissionController(
-            loop,
-            new LoopBacklog(),
-            limits.maxUnansweredCount() / 4,
-            threshold -> Objects.requireNonNull(host).setOverloaded(threshold > 0));
+            loop, new LoopBacklog(), limits.maxUnansweredCount() / 4, this::reportLoad);
     this.scheduler = new RequestScheduler(loop, this::announceRequest, this::serveRequest);
     this.transfers =
         new LargeTransfers(
@@ -168,6 +174,17 @@ public final class RequestDispatcher {
     }
   }
 
+  private void reportLoad(boolean isQueueGrowing, boolean isLogDelayed, int threshold) {
+    Host runningHost = Objects.requireNonNull(host);
+    runningHost.setOverloaded(threshold > 0 || isLogDelayed);
+    if (threshold > 0) {
+      runningHost.countEvent("throttled_samples");
+    }
+    if (isQueueGrowing) {
+      runningHost.reportQueueGrowth();
+    }
+  }
+
   private int countRunningRequests() {
     return unansweredCount - transfers.getWaitingCount() - blockedRequests.getCount();
   }
@@ -206,7 +223,7 @@ public final class RequestDispatcher {
     if (frame.request() instanceof Request.Prepare prepare
         && prepare.transactionBytes() < limits.minLargeBytes()) {
       request.isSmallPrepare = true;
-      admission.startPrepare();
+      request.earlierPrepareCount = admission.startPrepare();
       transfers.startLatencySample(request);
     } else if (frame.request() instanceof Request.Decide decide
         && decide.decision() instanceof ParticipantState.Aborted) {
@@ -259,7 +276,7 @@ public final class RequestDispatcher {
     long nowNanos = loop.getMonotonicNanos();
     timer.recordReply(request, reply, nowNanos);
     if (request.isSmallPrepare && !(reply instanceof Reply.Failure)) {
-      admission.recordPrepareLatency(nowNanos - request.arrivalNanos);
+      admission.recordPrepareLatency(nowNanos - request.arrivalNanos, request.earlierPrepareCount);
     }
   }
 

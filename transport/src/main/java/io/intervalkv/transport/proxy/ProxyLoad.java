@@ -1,7 +1,7 @@
 package io.intervalkv.transport.proxy;
 
-import io.intervalkv.protocol.flow.DelayController;
 import io.intervalkv.protocol.flow.IterationSampler;
+import io.intervalkv.protocol.flow.LoopThrottle;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 
@@ -10,17 +10,19 @@ import io.intervalkv.protocol.runtime.FlowControlSettings;
  * measure. Confined to the loop. See docs/flow-control.md.
  */
 final class ProxyLoad {
-  private final DelayController controller =
-      new DelayController(2 * FlowControlSettings.DEFAULT.loopDelayNanos());
+  private final LoopThrottle throttle =
+      new LoopThrottle(
+          2 * FlowControlSettings.DEFAULT.loopDelayNanos(), /* areStallsMeasured= */ true);
   private final IterationSampler sampler;
 
   ProxyLoad(EventLoop loop) {
     sampler =
         new IterationSampler(
             loop,
-            (iterationNanos, elapsedNanos, minPriority) -> {
-              controller.addSample(iterationNanos, elapsedNanos, minPriority);
-              return controller.getThreshold() > 0;
+            loop::getCpuNanos,
+            (iterationNanos, stallNanos, elapsedNanos, minPriority) -> {
+              throttle.addSample(iterationNanos, stallNanos, elapsedNanos, minPriority);
+              return throttle.getThreshold() > 0;
             });
   }
 
@@ -29,6 +31,6 @@ final class ProxyLoad {
   }
 
   int getAdmissionThreshold() {
-    return controller.getThreshold();
+    return throttle.getThreshold();
   }
 }
