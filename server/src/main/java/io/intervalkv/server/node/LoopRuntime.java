@@ -442,6 +442,11 @@ final class LoopRuntime
   }
 
   @Override
+  public void reportQueueGrowth() {
+    peerMonitor.getHealth().getLoad().recordQueueGrowth();
+  }
+
+  @Override
   public boolean isStorageCongested() {
     return storage.isCongested();
   }

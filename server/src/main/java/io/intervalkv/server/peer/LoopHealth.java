@@ -51,7 +51,6 @@ public final class LoopHealth {
    * Raises the peak, so that a peer whose links queue under the same load keeps its leaderships.
    */
   public void recordOverload() {
-    load.recordQueueGrowth();
     peakDelayNanos = Math.max(peakDelayNanos, settings.thresholds().slowDelay().toNanos() / 2);
   }
 

@@ -74,7 +74,7 @@ public final class RequestDispatcher {
 
     /**
      * Reports that the load, and not a stall, lengthens the queue of the loop or of its log. It is
-     * called for each such sample, first before the loop has a threshold.
+     * called for each such sample, and for each one with a threshold.
      */
     default void reportQueueGrowth() {}
   }
@@ -180,7 +180,7 @@ public final class RequestDispatcher {
     if (threshold > 0) {
       runningHost.countEvent("throttled_samples");
     }
-    if (isQueueGrowing) {
+    if (isQueueGrowing || threshold > 0) {
       runningHost.reportQueueGrowth();
     }
   }
