@@ -334,7 +334,7 @@
             <version>3.12.0</version>
             <configuration>
               <doclint>all,-missing</doclint>
-              <excludePackageNames>io.intervalkv.client.internal:io.intervalkv.client.tooling:io.intervalkv.protocol.message</excludePackageNames>
+              <excludePackageNames>io.intervalkv.client.internal:io.intervalkv.client.internal.*:io.intervalkv.client.tooling:io.intervalkv.protocol.message</excludePackageNames>
               <detectOfflineLinks>false</detectOfflineLinks>
               <quiet>true</quiet>
             </configuration>

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -56,9 +57,10 @@ class ArchitectureTest {
                   "do not create, watch or wait for the client's thread",
                   type ->
                       !type.getName().equals(DatabaseFactory.class.getName())
-                          && !type.getName().equals("io.intervalkv.client.internal.CompletionWait")
                           && !type.getName()
-                              .startsWith("io.intervalkv.client.internal.LoopWatchdog")));
+                              .equals("io.intervalkv.client.internal.future.CompletionWait")
+                          && !type.getName()
+                              .startsWith("io.intervalkv.client.internal.future.LoopWatchdog")));
 
   /** Matches the start of a member's full name, such as {@code java.lang.System.nanoTime()}. */
   private static final Pattern NONDETERMINISTIC_MEMBER =
@@ -138,6 +140,36 @@ class ArchitectureTest {
     }
     assertThat(graph.edges()).isNotEmpty();
     assertThat(Graphs.hasCycle(graph)).as("a cycle among %s", graph.edges()).isFalse();
+  }
+
+  /** A package of the client may use only those before it, and only the root may use all. */
+  @Test
+  void keepsClientPackagesInOneDirection() {
+    String rootName = DatabaseFactory.class.getPackageName();
+    List<String> packageNames =
+        Stream.of(
+                "future",
+                "limiter",
+                "session",
+                "read",
+                "attempt",
+                "commit",
+                "transaction",
+                "snapshot",
+                "admin")
+            .map(name -> rootName + "." + name)
+            .toList();
+    for (JavaClass origin : PRODUCTION_CLASSES) {
+      if (origin.getPackageName().startsWith(rootName + ".")) {
+        assertThat(origin.getPackageName()).isIn(packageNames);
+        assertThat(origin.getDirectDependenciesFromSelf())
+            .map(dependency -> dependency.getTargetClass().getBaseComponentType().getPackageName())
+            .filteredOn(name -> name.startsWith(rootName))
+            .as("packages that %s depends on", origin.getName())
+            .isSubsetOf(packageNames.subList(0, packageNames.indexOf(origin.getPackageName()) + 1));
+      }
+    }
+    assertThat(PRODUCTION_CLASSES).map(JavaClass::getPackageName).containsAll(packageNames);
   }
 
   /** Returns the name of the package directly below the server's root, or null. */

@@ -1,6 +1,6 @@
 package io.intervalkv.client;
 
-import io.intervalkv.client.internal.CallGroup;
+import io.intervalkv.client.internal.future.CallGroup;
 
 /**
  * Cancels the transactions that got it with {@link TransactionOptions#withCancellationHandle}. Any

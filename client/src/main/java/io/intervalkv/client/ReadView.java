@@ -1,6 +1,6 @@
 package io.intervalkv.client;
 
-import io.intervalkv.client.internal.ClientFuture;
+import io.intervalkv.client.internal.future.ClientFuture;
 import io.intervalkv.protocol.Key;
 import java.util.List;
 import java.util.Optional;

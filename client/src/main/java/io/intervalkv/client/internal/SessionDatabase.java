@@ -15,6 +15,20 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
+import io.intervalkv.client.internal.admin.SessionAdministration;
+import io.intervalkv.client.internal.attempt.AttemptContext;
+import io.intervalkv.client.internal.commit.OutcomeQuery;
+import io.intervalkv.client.internal.future.ClientFuture;
+import io.intervalkv.client.internal.future.CommitGate;
+import io.intervalkv.client.internal.future.Futures;
+import io.intervalkv.client.internal.session.Session;
+import io.intervalkv.client.internal.snapshot.PinCall;
+import io.intervalkv.client.internal.snapshot.PinnedSnapshotHandle;
+import io.intervalkv.client.internal.snapshot.SnapshotReader;
+import io.intervalkv.client.internal.transaction.Attempt;
+import io.intervalkv.client.internal.transaction.IdempotentCall;
+import io.intervalkv.client.internal.transaction.TransactionRunner;
+import io.intervalkv.client.internal.transaction.TransactionServices;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -27,17 +41,20 @@ import org.jspecify.annotations.Nullable;
 /** Implements the public methods of a session. */
 final class SessionDatabase implements Database {
   private final Session session;
+  private final TransactionServices services;
   private final Administration administration;
 
   SessionDatabase(Session session) {
     this.session = session;
+    this.services = new TransactionServices(session);
     this.administration = new SessionAdministration(session);
   }
 
   @Override
   public Transaction beginTransaction(TransactionOptions options) {
     checkCanBegin(options);
-    return new Attempt(session, new AttemptContext(session, options, false), 1, null);
+    return new Attempt(
+        session, new AttemptContext(session, services.contention, options, false), 1, null);
   }
 
   @Override
@@ -55,7 +72,7 @@ final class SessionDatabase implements Database {
       throw IdempotentCall.convertRefusal(session, createMissingCodecException());
     }
     session.checkBlockingAllowed();
-    TransactionRunner<T> runner = new TransactionRunner<>(session, options);
+    TransactionRunner<T> runner = new TransactionRunner<>(services, options);
     return runner.getCommitGate().runCall(() -> Futures.awaitResult(runner.runBlocking(body)));
   }
 
@@ -69,7 +86,7 @@ final class SessionDatabase implements Database {
     IdempotentCall<T> call;
     try {
       session.checkBlockingAllowed();
-      call = new IdempotentCall<>(session, options, key, codec, body);
+      call = new IdempotentCall<>(services, options, key, codec, body);
     } catch (RuntimeException refusal) {
       throw IdempotentCall.convertRefusal(session, refusal);
     }
@@ -114,7 +131,7 @@ final class SessionDatabase implements Database {
           Function<TransactionResult<T>, R> getter) {
     IdempotencyKey key = options.idempotencyKey();
     if (key == null) {
-      TransactionRunner<T> runner = new TransactionRunner<>(session, options);
+      TransactionRunner<T> runner = new TransactionRunner<>(services, options);
       return startCall(runner.getCommitGate(), () -> runner.runAsync(body), getter);
     }
     IdempotentCall<T> call;
@@ -122,10 +139,10 @@ final class SessionDatabase implements Database {
       if (codec == null) {
         throw createMissingCodecException();
       }
-      call = new IdempotentCall<>(session, options, key, codec, body);
+      call = new IdempotentCall<>(services, options, key, codec, body);
     } catch (RuntimeException refusal) {
-      return ClientFuture.wrapCall(
-          session, CompletableFuture.failedFuture(IdempotentCall.convertRefusal(session, refusal)));
+      return session.wrapCall(
+          CompletableFuture.failedFuture(IdempotentCall.convertRefusal(session, refusal)));
     }
     return startCall(call.getCommitGate(), () -> call.runAsync(body), getter);
   }
@@ -134,7 +151,7 @@ final class SessionDatabase implements Database {
       CommitGate gate,
       Supplier<CompletableFuture<TransactionResult<T>>> call,
       Function<TransactionResult<T>, R> getter) {
-    return gate.runCall(() -> ClientFuture.wrapCancellable(session, call.get(), gate, getter));
+    return gate.runCall(() -> session.wrapCancellable(call.get(), gate, getter));
   }
 
   private void checkCanBegin(TransactionOptions options) {
@@ -162,8 +179,7 @@ final class SessionDatabase implements Database {
   public CompletableFuture<CommitResult> getOutcomeAsync(TransactionId id) {
     session.checkClusterId(id.clusterId(), "transaction id");
     if (id.isPlaceholder()) {
-      return ClientFuture.wrapCall(
-          session, CompletableFuture.failedFuture(new OutcomeExpiredException(id)));
+      return session.wrapCall(CompletableFuture.failedFuture(new OutcomeExpiredException(id)));
     }
     long deadlineNanos = session.computeDeadlineNanos();
     CompletableFuture<CommitResult> result = new CompletableFuture<>();
@@ -176,12 +192,12 @@ final class SessionDatabase implements Database {
                 deadlineNanos,
                 decision -> result.complete(OutcomeQuery.convertDecision(decision)),
                 result::completeExceptionally));
-    return ClientFuture.wrapCall(session, result);
+    return session.wrapCall(result);
   }
 
   @Override
   public SessionToken getSessionToken() {
-    return new SessionToken(session.getClusterId(), session.getTokenVersion());
+    return new SessionToken(session.getClusterId(), session.versions.getTokenVersion());
   }
 
   @Override

@@ -20,7 +20,7 @@ final class FrameQueue {
     this(pool);
     buffers.add(buffer);
     headOffset = offset;
-    sizeBytes = buffer.getSize() - offset;
+    sizeBytes = (long) buffer.getSize() - offset;
   }
 
   /** Writes {@code frame} with its header, and returns the size of both. */

@@ -1,0 +1,8 @@
+package io.intervalkv.client.internal.attempt;
+
+/** What the attempts of one session have learned from their conflicts and waits. */
+public record ContentionHistory(HotKeys hotKeys, WritePredictor writePredictor) {
+  public ContentionHistory() {
+    this(new HotKeys(), new WritePredictor());
+  }
+}

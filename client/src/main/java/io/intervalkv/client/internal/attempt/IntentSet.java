@@ -1,0 +1,351 @@
+package io.intervalkv.client.internal.attempt;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.internal.session.Session;
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.IntentClaim.ReadMode;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write intents of one attempt, and the policy for waiting for them. A transaction that waited
+ * long for one key while it held others would spread that key's overload, so it either waits
+ * briefly or holds nothing. Confined to the event loop.
+ */
+public final class IntentSet {
+  private static final long MIN_SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A request takes about two round trips: one to the leader and one for replication. */
+  private static final int SHORT_WAIT_REQUEST_COUNT = 5;
+
+  private static final int MAX_SHORT_WAIT_DOUBLING_COUNT = 10;
+
+  /** Later refusals double the short wait, which bounds the turns that an attempt gives up. */
+  private static final int UNDOUBLED_REFUSAL_COUNT = 4;
+
+  /** A long wait leaves this fraction of the remaining timeout for the reads and the commit. */
+  private static final int RESERVED_TIMEOUT_DIVISOR = 8;
+
+  /** The queue delay as a multiple of the longest known wait for another key. */
+  private static final int QUEUE_DELAY_FACTOR = 30;
+
+  /** A tentative claim can wait for 150 ms, and then still needs a read and a commit. */
+  private static final long MIN_TENTATIVE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private final Session session;
+  private final AttemptContext context;
+  private final AccessSet accesses;
+  private final long expiryNanos;
+  private final BitSet shardIds = new BitSet(0);
+  private long ownerId = IntentClaim.NO_OWNER;
+  private EventLoop.@Nullable Timer renewalTimer;
+  private int refusalCount;
+  private long queueDelayNanos;
+  private boolean isEnded;
+  private int claimCount;
+  private int readCallCount;
+  private @Nullable ReadCall lastReadCall;
+
+  /** Until then, the last claim may be waiting in a queue. */
+  private long claimDeadlineNanos;
+
+  /** Null without a read, and if the transaction's kind has had no recent conflict. */
+  private WritePredictor.@Nullable WriteHistory writeHistory;
+
+  /** The sum of {@code claimCount} and {@link AccessSet#countSteps} at the last renewal. */
+  private int renewedStepCount;
+
+  /**
+   * @param expiryNanos the time from which the attempt cannot commit
+   */
+  IntentSet(Session session, AttemptContext context, AccessSet accesses, long expiryNanos) {
+    this.session = session;
+    this.context = context;
+    this.accesses = accesses;
+    this.expiryNanos = expiryNanos;
+  }
+
+  public long getOwnerId() {
+    return ownerId;
+  }
+
+  /** Must precede the calls of {@link #selectClaim} for {@code call}. */
+  void startReadCall(ReadCall call) {
+    lastReadCall = call;
+    if (readCallCount++ == 0) {
+      writeHistory =
+          context
+              .contention
+              .writePredictor()
+              .findHistory(context.getKind(), context.getStartNanos());
+    }
+  }
+
+  /** Decides how the first read of the entry at {@code index} of {@code call} claims its key. */
+  void selectClaim(ReadCall call, int index) {
+    KeyEntry entry = call.entries[index];
+    entry.plainCallIndex = call.updateKeyCount == 0 ? readCallCount - 1 : KeyEntry.NO_CALL;
+    entry.isExclusive = index < call.updateKeyCount || context.wasWritten(entry.key);
+    entry.isClaimed =
+        !isEnded && (entry.isExclusive || context.isProtected() || isWriteLikely(entry));
+  }
+
+  /** A retry needs no prediction, because it knows what the previous attempt wrote. */
+  private boolean isWriteLikely(KeyEntry entry) {
+    return writeHistory != null
+        && entry.plainCallIndex != KeyEntry.NO_CALL
+        && context.getConflictCount() == 0
+        && session.getTimeoutNanos(context.getOptions()) >= MIN_TENTATIVE_TIMEOUT_NANOS
+        && writeHistory.isWriteLikely(entry.plainCallIndex)
+        && !isLeaderOverloaded(entry.key);
+  }
+
+  /** The releases after refusals and timeouts would add to such a leader's load. */
+  private boolean isLeaderOverloaded(Key key) {
+    int shardId = session.findShardId(key);
+    return session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(session.getNowNanos())
+        > 0;
+  }
+
+  /**
+   * Records which plain reads the attempt has followed with writes, and whether it had a conflict.
+   */
+  public void recordResult(CommitResult result, boolean isBodyComplete) {
+    if (result instanceof CommitResult.Aborted aborted && isConflict(aborted.reason())) {
+      writeHistory =
+          context
+              .contention
+              .writePredictor()
+              .recordConflict(context.getKind(), session.getNowNanos());
+    }
+    if (writeHistory != null && isBodyComplete) {
+      writeHistory.recordAttempt(accesses.getEntries());
+    }
+  }
+
+  private static boolean isConflict(AbortReason reason) {
+    return reason == AbortReason.STALE_READ || reason == AbortReason.WRITE_CONFLICT;
+  }
+
+  public boolean shouldClaimRanges() {
+    return !isEnded && context.isProtected();
+  }
+
+  /**
+   * Returns the entry that may wait long, or null: the only claimed one, or else the one with the
+   * longest known queue, whose refusal would waste the turns on the others. There is none while the
+   * attempt holds an intent.
+   */
+  @Nullable KeyEntry selectQueuedEntry(List<KeyEntry> claimedEntries) {
+    if (!shardIds.isEmpty()) {
+      return null;
+    }
+    if (claimedEntries.size() == 1) {
+      return isTentative(claimedEntries.get(0)) ? null : claimedEntries.get(0);
+    }
+    long nowNanos = session.getNowNanos();
+    KeyEntry selected = null;
+    long maxWaitNanos = 0;
+    for (KeyEntry entry : claimedEntries) {
+      long waitNanos = context.contention.hotKeys().getWaitNanos(entry.key, nowNanos);
+      if (waitNanos > maxWaitNanos && !isTentative(entry)) {
+        maxWaitNanos = waitNanos;
+        selected = entry;
+      }
+    }
+    return selected;
+  }
+
+  private boolean isTentative(KeyEntry claimedEntry) {
+    return !claimedEntry.isExclusive && !context.isProtected();
+  }
+
+  /**
+   * Sets the queue delay of the next claims. A transaction that also accesses another hot key holds
+   * its intents longer and aborts more often. So it queues behind those that do not, and a full
+   * queue refuses it first. An attempt that holds an intent has no delay, because others wait for
+   * it. See journal/hot-keys.md.
+   *
+   * @param queuedEntry the entry that is claimed alone, or null
+   */
+  void updateQueueDelay(
+      List<KeyEntry> sentEntries,
+      List<KeyEntry> unsentEntries,
+      @Nullable KeyEntry queuedEntry,
+      long deadlineNanos) {
+    queueDelayNanos = 0;
+    if (shardIds.isEmpty() && !context.contention.hotKeys().isEmpty()) {
+      long waitNanos =
+          Math.max(
+              findMaxWaitNanos(sentEntries, queuedEntry),
+              findMaxWaitNanos(unsentEntries, queuedEntry));
+      queueDelayNanos =
+          Math.min(QUEUE_DELAY_FACTOR * waitNanos, computeLongWaitNanos(deadlineNanos) / 2);
+    }
+  }
+
+  private long findMaxWaitNanos(List<KeyEntry> entries, @Nullable KeyEntry excludedEntry) {
+    long nowNanos = session.getNowNanos();
+    long maxWaitNanos = 0;
+    for (KeyEntry entry : entries) {
+      if (!entry.equals(excludedEntry)) {
+        maxWaitNanos =
+            Math.max(maxWaitNanos, context.contention.hotKeys().getWaitNanos(entry.key, nowNanos));
+      }
+    }
+    return maxWaitNanos;
+  }
+
+  /** Records the duration of a long wait that ended with the intent of {@code key}. */
+  void recordGrant(Key key, long waitNanos) {
+    if (waitNanos > getShortWaitNanos()) {
+      recordHotKey(key, waitNanos);
+    }
+  }
+
+  /** Records a refused claim of {@code key}. */
+  void recordRefusal(Key key, long expectedWaitNanos) {
+    refusalCount++;
+    recordHotKey(key, expectedWaitNanos);
+  }
+
+  private void recordHotKey(Key key, long waitNanos) {
+    context.contention.hotKeys().addKey(key, waitNanos, session.getNowNanos());
+  }
+
+  private long computeLongWaitNanos(long deadlineNanos) {
+    long remainingNanos = session.getRemainingNanos(deadlineNanos);
+    return remainingNanos - remainingNanos / RESERVED_TIMEOUT_DIVISOR;
+  }
+
+  /** Returns how long a request may wait for one key while the attempt holds others. */
+  private long getShortWaitNanos() {
+    long waitNanos =
+        Math.max(
+            MIN_SHORT_WAIT_NANOS,
+            SHORT_WAIT_REQUEST_COUNT * session.getRouter().getMeanLatencyNanos());
+    // A refusal releases all intents, so without this growth it could starve a long transaction.
+    int doublingCount =
+        (context.isProtected() ? context.getConflictCount() : 0)
+            + Math.max(0, refusalCount - UNDOUBLED_REFUSAL_COUNT);
+    return waitNanos << Math.min(doublingCount, MAX_SHORT_WAIT_DOUBLING_COUNT);
+  }
+
+  /**
+   * Returns the claim for a request of {@code entries} to {@code shardId}, whose intents must end
+   * later.
+   */
+  public IntentClaim createClaim(
+      int shardId,
+      List<KeyEntry> entries,
+      boolean isLongWait,
+      ReadMode readMode,
+      long deadlineNanos) {
+    int plainKeyCount = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      plainKeyCount += entries.get(index).isClaimed && !entries.get(index).isExclusive ? 1 : 0;
+    }
+    while (ownerId == IntentClaim.NO_OWNER) {
+      ownerId = session.getLoop().getRandom().nextLong();
+    }
+    shardIds.set(shardId);
+    claimCount++;
+    if (context.isProtected() && renewalTimer == null) {
+      scheduleRenewal();
+    }
+    long longWaitNanos = computeLongWaitNanos(deadlineNanos);
+    long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, getShortWaitNanos());
+    if (context.isProtected()) {
+      claimDeadlineNanos = session.getNowNanos() + waitNanos;
+    }
+    return new IntentClaim(
+        ownerId,
+        context.getStartMicros(),
+        context.isProtected(),
+        readMode,
+        isLongWait,
+        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)),
+        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(queueDelayNanos)),
+        plainKeyCount);
+  }
+
+  /** Releases all intents. Later claims get a new owner, which no late message can affect. */
+  void releaseIntents() {
+    sendUpdates(/* isRelease= */ true);
+    shardIds.clear();
+    ownerId = IntentClaim.NO_OWNER;
+    cancelRenewal();
+  }
+
+  /** Releases all intents, and claims no more. */
+  public void endClaims() {
+    isEnded = true;
+    releaseIntents();
+  }
+
+  /** Releases the intents that no vote of the ascending {@code participants} will release. */
+  public void releaseNonParticipants(int[] participants) {
+    cancelRenewal();
+    for (int shardId = shardIds.nextSetBit(0);
+        shardId >= 0;
+        shardId = shardIds.nextSetBit(shardId + 1)) {
+      if (Arrays.binarySearch(participants, shardId) < 0) {
+        session.getRouter().sendOneWay(shardId, new Request.UpdateIntents(ownerId, true));
+        shardIds.clear(shardId);
+      }
+    }
+  }
+
+  /** Records that a shard has voted, which has released its intents. */
+  public void recordVote(int shardId) {
+    shardIds.clear(shardId);
+  }
+
+  private void scheduleRenewal() {
+    renewalTimer = session.schedule(IntentClaim.RENEWAL_INTERVAL_NANOS, this::renewAfterProgress);
+  }
+
+  /**
+   * Renews only if the attempt has made progress or waits for its turn, so that the leases of a
+   * blocked body expire.
+   */
+  private void renewAfterProgress() {
+    long endNanos = Math.min(expiryNanos, context.getDeadlineNanos());
+    if (session.isClosed() || session.getNowNanos() >= endNanos) {
+      endClaims();
+      return;
+    }
+    int stepCount = claimCount + accesses.countSteps();
+    boolean isQueued =
+        lastReadCall != null
+            && !lastReadCall.result.isDone()
+            && session.getNowNanos() < claimDeadlineNanos;
+    if (stepCount != renewedStepCount || isQueued) {
+      renewedStepCount = stepCount;
+      sendUpdates(/* isRelease= */ false);
+    }
+    scheduleRenewal();
+  }
+
+  private void cancelRenewal() {
+    if (renewalTimer != null) {
+      renewalTimer.cancel();
+      renewalTimer = null;
+    }
+  }
+
+  private void sendUpdates(boolean isRelease) {
+    for (int shardId = shardIds.nextSetBit(0);
+        shardId >= 0;
+        shardId = shardIds.nextSetBit(shardId + 1)) {
+      session.getRouter().sendOneWay(shardId, new Request.UpdateIntents(ownerId, isRelease));
+    }
+  }
+}

@@ -1,0 +1,357 @@
+package io.intervalkv.client.internal.commit;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.TransactionId;
+import io.intervalkv.client.internal.attempt.AccessSet;
+import io.intervalkv.client.internal.attempt.IntentSet;
+import io.intervalkv.client.internal.attempt.KeyEntry;
+import io.intervalkv.client.internal.attempt.ScanCall;
+import io.intervalkv.client.internal.session.Replies;
+import io.intervalkv.client.internal.session.Session;
+import io.intervalkv.client.internal.session.ShardTable;
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
+import io.intervalkv.protocol.message.ScanAccess;
+import io.intervalkv.transport.diagnostics.Phase;
+import io.intervalkv.transport.diagnostics.TransactionTrace;
+import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRouter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the votes of one attempt and distributes the decision. Once a prepare request is sent,
+ * only durable participant states decide the outcome: after a timeout or a failure reply, a copy of
+ * the request may still get a vote, and a resolver may commit.
+ */
+final class CommitCoordinator {
+  private static final long RESOLVE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A vote this long after an abort comes from a leader that may have missed the decision. */
+  private static final long LATE_VOTE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** No shard knows the decision yet. */
+  private static final int NO_SHARD_ID = -1;
+
+  private final Session session;
+  private final TransactionId id;
+  private final TransactionTag tag;
+  private final IntentSet intents;
+  private final TransactionTrace trace;
+  private final long deadlineNanos;
+  private final Consumer<CommitResult> resultHandler;
+  private int[] shardIds = new int[0];
+  private @Nullable DecisionFunction function;
+  private boolean isQueryingOutcome;
+  private boolean isCompleted;
+  private Request.@Nullable Decide decideRequest;
+  private long decisionNanos;
+  private long startNanos;
+
+  CommitCoordinator(
+      Session session,
+      TransactionId id,
+      TransactionTag tag,
+      IntentSet intents,
+      TransactionTrace trace,
+      long deadlineNanos,
+      Consumer<CommitResult> resultHandler) {
+    this.session = session;
+    this.id = id;
+    this.tag = tag;
+    this.intents = intents;
+    this.trace = trace;
+    this.deadlineNanos = deadlineNanos;
+    this.resultHandler = resultHandler;
+  }
+
+  void sendPrepares(
+      AccessSet accesses,
+      List<ScanCall> scans,
+      long sessionVersion,
+      long startMicros,
+      int attemptNumber,
+      int priority) {
+    ShardTable<Participant> participants = groupAccesses(accesses, scans);
+    shardIds = participants.copyShardIds();
+    int sizeBytes = accesses.getSizeBytes();
+    Runnable send =
+        () -> {
+          intents.releaseNonParticipants(shardIds);
+          startNanos = session.getNowNanos();
+          function = new DecisionFunction(shardIds.length);
+          for (Participant participant : participants.getValues()) {
+            participant.sendRequest(
+                new Request.Prepare(
+                    id.attemptId(),
+                    DecisionFunction.VERSION,
+                    shardIds,
+                    sessionVersion,
+                    startMicros,
+                    attemptNumber,
+                    sizeBytes,
+                    participant.accesses,
+                    participant.scans,
+                    intents.getOwnerId(),
+                    tag),
+                priority);
+          }
+        };
+    probeParticipants(participants.getValues().iterator(), send);
+  }
+
+  /** Runs {@code send} once each doubtful participant has answered, or else aborts. */
+  private void probeParticipants(Iterator<Participant> participants, Runnable send) {
+    CommitResult refusal = findRefusal();
+    if (refusal != null) {
+      completeCommit(refusal);
+      return;
+    }
+    while (shardIds.length > 1 && participants.hasNext()) {
+      Participant participant = participants.next();
+      if (participant.needsProbe()) {
+        session
+            .getRouter()
+            .probeShard(
+                participant.shardId,
+                deadlineNanos,
+                new ShardRequester.ReplyHandler() {
+                  @Override
+                  public void handleReply(Reply reply) {
+                    probeParticipants(participants, send);
+                  }
+
+                  @Override
+                  public void handleTimeout(String lastError) {
+                    completeCommit(
+                        Objects.requireNonNullElse(
+                            findRefusal(), createUnavailableResult(participant.shardId)));
+                  }
+                });
+        return;
+      }
+    }
+    send.run();
+  }
+
+  private static CommitResult createUnavailableResult(int shardId) {
+    return new CommitResult.Aborted(
+        AbortReason.SHARD_UNAVAILABLE, null, "shard " + shardId + " has no reachable leader");
+  }
+
+  private ShardTable<Participant> groupAccesses(AccessSet accesses, List<ScanCall> scans) {
+    Collection<KeyEntry> entries = accesses.getEntries();
+    // A scan has one partition, and so one shard. The home shard may have no access.
+    ShardTable<Participant> participants =
+        new ShardTable<>(entries.size() + scans.size() + 1, Participant::new);
+    participants.getOrCreateValue(getHomeShardId());
+    for (KeyEntry entry : entries) {
+      KeyAccess access = entry.createAccess();
+      if (access != null) {
+        participants.getOrCreateValue(session.findShardId(entry.key)).accesses.add(access);
+      }
+    }
+    for (ScanCall scan : scans) {
+      for (ScanAccess access : scan.createAccesses()) {
+        participants
+            .getOrCreateValue(session.findShardId(access.range().partition()))
+            .scans
+            .add(access);
+      }
+    }
+    return participants;
+  }
+
+  /** Aborts before any shard holds a key, so that an outage does not spread through held keys. */
+  private @Nullable CommitResult findRefusal() {
+    // A closed router fails requests from a timer, which the terminating event loop discards.
+    if (session.isClosed()) {
+      return new CommitResult.Aborted(
+          AbortReason.UNSPECIFIED, null, "the database session is closed");
+    }
+    if (session.getRouter().isFull()) {
+      return new CommitResult.Aborted(
+          AbortReason.OVERLOADED, null, "the client has too many pending requests");
+    }
+    for (int shardId : shardIds) {
+      if (session.getRouter().isShardUnavailable(shardId)) {
+        return createUnavailableResult(shardId);
+      }
+    }
+    return null;
+  }
+
+  private int getHomeShardId() {
+    return session.findShardId(id.attemptId().homePosition());
+  }
+
+  private void queryOutcome() {
+    if (!isQueryingOutcome) {
+      isQueryingOutcome = true;
+      OutcomeQuery.sendQuery(
+          session,
+          id,
+          deadlineNanos,
+          decision ->
+              distributeDecision(
+                  decision, getHomeShardId(), OutcomeQuery.convertDecision(decision)),
+          this::reportUnknownOutcome);
+    }
+  }
+
+  private void reportUnknownOutcome(RuntimeException error) {
+    completeCommit(new CommitResult.Unknown(id, String.valueOf(error.getMessage())));
+  }
+
+  /** Sends the decision before the result, so that closing the session then cannot lose it. */
+  private void distributeDecision(Decision decision, int informedShardId, CommitResult result) {
+    if (decideRequest != null) {
+      return;
+    }
+    Request.Decide request = new Request.Decide(id.attemptId(), decision, false);
+    decideRequest = request;
+    decisionNanos = session.getNowNanos();
+    for (int shardId : shardIds) {
+      if (shardId != informedShardId) {
+        session.getRouter().sendOneWay(shardId, request);
+      }
+    }
+    if (decision instanceof ParticipantState.Committed committed) {
+      session.versions.raiseVersion(committed.version());
+      long delayNanos = session.versions.computeAcknowledgementDelayNanos(committed.version());
+      if (delayNanos > 0) {
+        session.versions.scheduleAcknowledgement(
+            delayNanos, () -> completeCommit(result), this::reportUnknownOutcome);
+        return;
+      }
+    }
+    completeCommit(result);
+  }
+
+  private void completeCommit(CommitResult result) {
+    if (!isCompleted) {
+      isCompleted = true;
+      intents.endClaims();
+      resultHandler.accept(result);
+    }
+  }
+
+  private final class Participant implements ShardRequester.ReplyHandler {
+    private final int shardId;
+    private final List<KeyAccess> accesses = new ArrayList<>(2);
+    private final List<ScanAccess> scans = new ArrayList<>();
+
+    /** The failure reply to the prepare request, which explains a later rejection. */
+    private @Nullable Reply refusal;
+
+    Participant(int shardId) {
+      this.shardId = shardId;
+    }
+
+    /**
+     * Returns whether the shard may still be in a known outage, or takes part only because the id
+     * was created before the first access. Its outage must not hold the keys of the other shards.
+     */
+    boolean needsProbe() {
+      ShardRouter router = session.getRouter();
+      return router.wasShardUnavailable(shardId)
+          || (accesses.isEmpty() && scans.isEmpty() && !router.hasRecentReply(shardId));
+    }
+
+    void sendRequest(Request request, int priority) {
+      session.getRouter().sendRequest(shardId, request, priority, deadlineNanos, this);
+    }
+
+    @Override
+    public void handleReply(Reply reply) {
+      if (reply instanceof Reply.StateReply stateReply) {
+        if (refusal == null) {
+          intents.recordVote(shardId);
+        }
+        handleState(stateReply.state());
+      } else if (refusal == null) {
+        refusal = reply;
+        forceVote();
+      } else {
+        session.schedule(RESOLVE_RETRY_NANOS, this::forceVote);
+      }
+    }
+
+    @Override
+    public void handleTimeout(String lastError) {
+      recordVoteWait();
+      completeCommit(
+          new CommitResult.Unknown(id, "shard " + shardId + " did not vote: " + lastError));
+    }
+
+    @Override
+    public TransactionTrace getTrace() {
+      return trace;
+    }
+
+    /** Called when this participant ends the commit call, which has therefore waited for it. */
+    private void recordVoteWait() {
+      if (!isCompleted) {
+        session.recordStep(Phase.VOTE, startNanos, shardId, id.attemptId(), tag, null);
+      }
+    }
+
+    private void forceVote() {
+      if (session.isClosed() || session.getNowNanos() >= deadlineNanos) {
+        handleTimeout(Replies.describeUnexpected(Objects.requireNonNull(refusal)));
+      } else if (!isCompleted) {
+        sendRequest(new Request.Resolve(id.attemptId()), RequestFrame.ADMITTED);
+      }
+    }
+
+    private void handleState(ParticipantState state) {
+      if (decideRequest != null) {
+        if (state instanceof ParticipantState.Vote
+            && session.getNowNanos() - decisionNanos > LATE_VOTE_NANOS) {
+          session.getRouter().sendOneWay(shardId, decideRequest);
+        }
+        return;
+      }
+      if (state instanceof ParticipantState.Forgotten) {
+        queryOutcome();
+        return;
+      }
+      Decision decision =
+          Objects.requireNonNull(function).addState(Arrays.binarySearch(shardIds, shardId), state);
+      if (decision != null) {
+        recordVoteWait();
+        distributeDecision(
+            decision, state instanceof Decision ? shardId : NO_SHARD_ID, createResult(decision));
+      }
+    }
+
+    private CommitResult createResult(Decision decision) {
+      if (refusal == null || !(decision instanceof ParticipantState.Aborted aborted)) {
+        return OutcomeQuery.convertDecision(decision);
+      }
+      AbortReason reason = aborted.reason();
+      if (Replies.hasErrorCode(refusal, ErrorCode.FUTURE_VERSION)) {
+        reason = AbortReason.FUTURE_VERSION;
+      } else if (Replies.hasErrorCode(refusal, ErrorCode.RESTORE_IN_PROGRESS)) {
+        reason = AbortReason.RESTORE_IN_PROGRESS;
+      }
+      return new CommitResult.Aborted(
+          reason, aborted.key(), Replies.describeRefusal("the commit", shardId, refusal));
+    }
+  }
+}

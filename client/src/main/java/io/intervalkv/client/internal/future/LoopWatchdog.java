@@ -1,0 +1,231 @@
+package io.intervalkv.client.internal.future;
+
+import io.intervalkv.transport.netty.SessionIoLoop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the deadlock of a session whose event loop waits in application code. It first fails the
+ * calls that were made on the loop, then interrupts the loop's thread, and then fails every call
+ * until the loop runs again. One thread samples the loops of all sessions.
+ *
+ * <p>Durations are sums of sample intervals, so a pause of the process does not count.
+ */
+public final class LoopWatchdog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoopWatchdog.class);
+  private static final long SAMPLE_INTERVAL_MILLIS = 250;
+  private static final long LOOP_CALL_FAILURE_MILLIS = 1000;
+  private static final long INTERRUPT_MILLIS = 2000;
+  private static final long ALL_CALL_FAILURE_MILLIS = 3000;
+
+  /** What a sample of a runnable thread counts, because that thread may only lack a core. */
+  private static final long RUNNABLE_SAMPLE_MILLIS = SAMPLE_INTERVAL_MILLIS / 10;
+
+  /** A busy loop is runnable too, so only a probe task reveals a busy wait. */
+  private static final int SAMPLES_PER_PROBE = 8;
+
+  /** How long the loop gets to resume before more calls fail. */
+  private static final long RESUME_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final Pattern JDK_CLASS_NAME = Pattern.compile("(java|jdk|sun)\\..*");
+  private static final Pattern LIBRARY_CLASS_NAME =
+      Pattern.compile(
+          "io\\.(netty|intervalkv\\.(protocol|transport|client\\.internal))\\..*"
+              + "|io\\.intervalkv\\.client\\.(Database|Transaction|ReadView|PinnedSnapshot)");
+
+  /** The sampling thread runs while this is not empty. Changes hold its lock. */
+  private static final Set<LoopWatchdog> WATCHDOGS = ConcurrentHashMap.newKeySet();
+
+  private record Call(CompletableFuture<?> result, @Nullable CommitGate gate, boolean isFromLoop) {}
+
+  private final SessionIoLoop loop;
+
+  /** Guards {@link #calls} and {@link #sweepSize}. */
+  private final PollingLock callLock = new PollingLock();
+
+  private final List<Call> calls = new ArrayList<>();
+  private int sweepSize;
+  private long sampleCount;
+  private boolean isProbePending;
+  private long blockedMillis;
+
+  /** Not null from the detection of a blocked loop until the loop has run the probe task. */
+  private volatile @Nullable IllegalStateException failure;
+
+  private LoopWatchdog(SessionIoLoop loop) {
+    this.loop = loop;
+  }
+
+  /** The watchdog ends with {@code loop}. */
+  public static LoopWatchdog watchLoop(SessionIoLoop loop) {
+    LoopWatchdog watchdog = new LoopWatchdog(loop);
+    synchronized (WATCHDOGS) {
+      if (WATCHDOGS.isEmpty()) {
+        startThread("intervalkv-watchdog", LoopWatchdog::sampleLoops);
+      }
+      WATCHDOGS.add(watchdog);
+    }
+    return watchdog;
+  }
+
+  /** Completed calls are removed in batches, which is cheaper than a callback on each. */
+  public void addCall(CompletableFuture<?> result, @Nullable CommitGate gate) {
+    callLock.runLocked(
+        () -> {
+          if (calls.size() >= sweepSize) {
+            removeCompletedCalls();
+          }
+          calls.add(new Call(result, gate, loop.inEventLoop()));
+        });
+  }
+
+  private List<Call> listOpenCalls() {
+    return callLock.callLocked(
+        () -> {
+          removeCompletedCalls();
+          return List.copyOf(calls);
+        });
+  }
+
+  private void removeCompletedCalls() {
+    calls.removeIf(call -> call.result().isDone());
+    sweepSize = 2 * calls.size() + 8;
+  }
+
+  private static void sampleLoops() {
+    while (true) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MILLIS));
+      synchronized (WATCHDOGS) {
+        WATCHDOGS.removeIf(watchdog -> watchdog.loop.isTerminated());
+        if (WATCHDOGS.isEmpty()) {
+          return;
+        }
+      }
+      try {
+        WATCHDOGS.forEach(LoopWatchdog::sampleLoop);
+      } catch (RejectedExecutionException exception) {
+        // A loop has just terminated.
+      } catch (RuntimeException | OutOfMemoryError error) {
+        LOGGER.error("The watchdog could not sample the client's event loops", error);
+      }
+    }
+  }
+
+  private synchronized void sampleLoop() {
+    Thread loopThread = loop.getRunningThread();
+    if (loopThread == null || loop.isShutdown()) {
+      return;
+    }
+    boolean isWaiting = loopThread.getState() != Thread.State.RUNNABLE;
+    if (isProbePending) {
+      blockedMillis += isWaiting ? SAMPLE_INTERVAL_MILLIS : RUNNABLE_SAMPLE_MILLIS;
+      if (blockedMillis >= LOOP_CALL_FAILURE_MILLIS) {
+        handleBlockedLoop(loopThread);
+      }
+    } else if (isWaiting || ++sampleCount % SAMPLES_PER_PROBE == 0) {
+      if (!listOpenCalls().isEmpty()) {
+        loop.execute(this::finishProbe);
+        isProbePending = true;
+      }
+    }
+  }
+
+  private synchronized void finishProbe() {
+    if (blockedMillis >= INTERRUPT_MILLIS) {
+      Thread.interrupted(); // Later callbacks must not see the watchdog's interrupt.
+    }
+    isProbePending = false;
+    blockedMillis = 0;
+    failure = null;
+  }
+
+  private void handleBlockedLoop(Thread loopThread) {
+    IllegalStateException error = createFailure(loopThread.getStackTrace(), isParked(loopThread));
+    if (error == null) {
+      return;
+    }
+    if (failure == null) {
+      // The loop may be blocked on the log's lock.
+      startThread("intervalkv-watchdog-log", () -> LOGGER.error("A session is blocked", error));
+    }
+    failure = error;
+    if (blockedMillis >= INTERRUPT_MILLIS) {
+      loopThread.interrupt();
+    }
+    List<Call> failedCalls =
+        listOpenCalls().stream()
+            .filter(call -> call.isFromLoop() || blockedMillis >= ALL_CALL_FAILURE_MILLIS)
+            .toList();
+    if (!failedCalls.isEmpty()) {
+      // The callbacks of these calls may block too.
+      startThread("intervalkv-watchdog-callbacks", () -> failCalls(failedCalls));
+    }
+  }
+
+  /** Begins with the newest call, for which the loop most likely waits, and stops if it resumes. */
+  private void failCalls(List<Call> failedCalls) {
+    for (int count = 1; count <= failedCalls.size(); count++) {
+      IllegalStateException error = failure;
+      if (error == null) {
+        return;
+      }
+      Call call = failedCalls.get(failedCalls.size() - count);
+      ClientFuture.failCall(call.result(), call.gate(), error);
+      if (Integer.bitCount(count) == 1) {
+        LockSupport.parkNanos(RESUME_NANOS);
+      }
+    }
+  }
+
+  private static boolean isParked(Thread loopThread) {
+    Thread.State state = loopThread.getState();
+    return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
+  }
+
+  /**
+   * Returns null if the loop is running the client's own code. That never parks it for long, so a
+   * parked loop is in a blocking call of another session, or in a method reference without a frame.
+   */
+  private static @Nullable IllegalStateException createFailure(
+      StackTraceElement[] stackTrace, boolean isParked) {
+    List<StackTraceElement> frames =
+        Arrays.stream(stackTrace)
+            .filter(frame -> !JDK_CLASS_NAME.matcher(frame.getClassName()).matches())
+            .toList();
+    if (frames.isEmpty()
+        || frames.get(0).getClassName().equals(PollingLock.class.getName())
+        || (!isParked && isLibraryFrame(frames.get(0)))) {
+      return null;
+    }
+    StackTraceElement caller =
+        frames.stream().filter(frame -> !isLibraryFrame(frame)).findFirst().orElse(frames.get(0));
+    IllegalStateException error =
+        new IllegalStateException(
+            "an asynchronous body or a callback blocks the client's event loop at "
+                + caller
+                + ", so a wait for a future of the session would deadlock; use thenCompose");
+    error.setStackTrace(stackTrace);
+    return error;
+  }
+
+  private static boolean isLibraryFrame(StackTraceElement frame) {
+    return LIBRARY_CLASS_NAME.matcher(frame.getClassName()).matches();
+  }
+
+  private static void startThread(String name, Runnable task) {
+    Thread thread = new Thread(null, task, name, 0, false);
+    thread.setDaemon(true);
+    thread.start();
+  }
+}

@@ -1,0 +1,80 @@
+package io.intervalkv.client.internal.session;
+
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.routing.ShardRequester;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Renews a session's estimate of the cluster time before a commit. An id from an old estimate, such
+ * as after a suspension of the machine, could have an expired outcome from the start. Confined to
+ * the event loop.
+ */
+public final class ServerTimeQuery implements ShardRequester.ReplyHandler {
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Session session;
+  private final Map<Runnable, EventLoop.Timer> timersByCallback = new LinkedHashMap<>();
+  private boolean isPending;
+
+  ServerTimeQuery(Session session) {
+    this.session = session;
+  }
+
+  /**
+   * Runs {@code callback} once a node of {@code shardId} has reported its time, or within half of
+   * the time until {@code deadlineNanos}. After an outage of that shard, it asks another one.
+   */
+  public void runAfterReport(int shardId, long deadlineNanos, Runnable callback) {
+    if (session.isClosed() || session.getRouter().isShardUnavailable(shardId)) {
+      callback.run();
+      return;
+    }
+    timersByCallback.put(
+        callback,
+        session.schedule(
+            session.getRemainingNanos(deadlineNanos) / 2, () -> runCallback(callback)));
+    if (!isPending) {
+      isPending = true;
+      boolean hadOutage = session.getRouter().wasShardUnavailable(shardId);
+      sendQuery(hadOutage ? session.findShardId(session.selectHomePosition()) : shardId);
+    }
+  }
+
+  private void sendQuery(int shardId) {
+    long deadlineNanos = session.getNowNanos() + TIMEOUT_NANOS;
+    if (session.getRouter().wasShardUnavailable(shardId)) {
+      // A follower's map would count as the end of the outage. Its redirect has the time too.
+      session.getRouter().probeShard(shardId, deadlineNanos, this);
+    } else {
+      session.getRouter().sendRequest(shardId, new Request.GetClusterMap(), deadlineNanos, this);
+    }
+  }
+
+  @Override
+  public void handleReply(Reply reply) {
+    finishQuery();
+  }
+
+  @Override
+  public void handleTimeout(String lastError) {
+    finishQuery();
+  }
+
+  private void finishQuery() {
+    isPending = false;
+    List.copyOf(timersByCallback.keySet()).forEach(this::runCallback);
+  }
+
+  private void runCallback(Runnable callback) {
+    EventLoop.Timer timer = timersByCallback.remove(callback);
+    if (timer != null) {
+      timer.cancel();
+      callback.run();
+    }
+  }
+}

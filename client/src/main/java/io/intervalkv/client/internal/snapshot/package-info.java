@@ -1,0 +1,2 @@
+/** Snapshot transactions, pins and enumerations. */
+package io.intervalkv.client.internal.snapshot;

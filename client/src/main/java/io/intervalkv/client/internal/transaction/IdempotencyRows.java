@@ -1,0 +1,117 @@
+package io.intervalkv.client.internal.transaction;
+
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.IdempotencyKey;
+import io.intervalkv.client.IdempotencyMismatchException;
+import io.intervalkv.client.UnsettledRequestException;
+import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Key;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The stored format of the rows of one idempotency key. The first byte of a row is its type. */
+public final class IdempotencyRows {
+  /** The whole fingerprint and the result, under the name alone. Such rows are only read. */
+  private static final byte UNSCOPED_RESULT = 1;
+
+  /** A prefix of the fingerprint, and the result. */
+  private static final byte SCOPED_RESULT = 2;
+
+  /** No content. It stands for an absent row, but invalidates the earlier reads of that row. */
+  private static final byte FENCE = 3;
+
+  /** A fingerprint is compared only with those of the same key, so 128 bits suffice. */
+  private static final int FINGERPRINT_PREFIX_BYTES = 16;
+
+  private final List<Key> keys;
+  private final byte[] scopedHeader;
+  private final byte[] unscopedHeader;
+  private final boolean ownsUnscopedName;
+  private final long clusterId;
+
+  IdempotencyRows(IdempotencyKey key, long clusterId) {
+    this.ownsUnscopedName = key.ownsUnscopedName();
+    this.clusterId = clusterId;
+    byte[] fingerprint = key.getFingerprint();
+    this.keys = List.of(key.getRowKey(), key.getRowKey().withSort(new byte[0]));
+    this.scopedHeader =
+        concatenateBytes(
+            new byte[] {SCOPED_RESULT}, Arrays.copyOf(fingerprint, FINGERPRINT_PREFIX_BYTES));
+    this.unscopedHeader = concatenateBytes(new byte[] {UNSCOPED_RESULT}, fingerprint);
+  }
+
+  /** Returns the keys of the scoped and the unscoped row. They are in one partition. */
+  List<Key> getKeys() {
+    return keys;
+  }
+
+  public static boolean isFence(VersionedValue row) {
+    return row.key().getNamespace().equals(Key.IDEMPOTENCY_NAMESPACE)
+        && Arrays.equals(row.value().orElse(null), createFenceValue());
+  }
+
+  /** Returns the one of the rows of {@link #getKeys} that records a commit, or null. */
+  @Nullable VersionedValue findResultRow(List<VersionedValue> rows) {
+    // An unscoped row may belong to any scope, so ignoring it could commit its key twice.
+    for (VersionedValue row : rows) {
+      if (row.typedValue() != null && !isFence(row)) {
+        return row;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the encoded result in a row from {@link #findResultRow}.
+   *
+   * @throws IdempotencyMismatchException if the row has another fingerprint
+   * @throws UnsettledRequestException if the row is unscoped, and may belong to another operation
+   */
+  byte[] extractResult(VersionedValue row) {
+    boolean isScoped = row.key().equals(keys.get(0));
+    byte[] header = isScoped ? scopedHeader : unscopedHeader;
+    byte[] bytes = row.value().orElseThrow();
+    if (bytes.length < header.length || bytes[0] != header[0]) {
+      throw new DatabaseException("the row " + row.key() + " does not have type " + header[0]);
+    }
+    if (!hasPrefix(bytes, header)) {
+      throw new IdempotencyMismatchException(row.key(), row.writeVersion());
+    }
+    if (!isScoped && !ownsUnscopedName) {
+      // If the row is of this scope, the request has committed, so the call may not deny that.
+      throw new UnsettledRequestException(
+          clusterId,
+          new DatabaseException(
+              ("release 0.1.0 committed a request with the name and bytes of idempotency key %s at"
+                      + " version %d, and stored no scope. If this operation sent it, declare that"
+                      + " with IdempotencyKey.withUnscopedName (in the gateway: owns_unscoped_name);"
+                      + " otherwise use another name")
+                  .formatted(keys.get(0), row.writeVersion())));
+    }
+    return Arrays.copyOfRange(bytes, header.length, bytes.length);
+  }
+
+  void writeResult(Attempt attempt, byte[] encodedResult) {
+    attempt.putReserved(keys.get(0), concatenateBytes(scopedHeader, encodedResult));
+  }
+
+  /** A delete would not do: its tombstone is collected before a delayed prepare request expires. */
+  void writeFence(Attempt attempt) {
+    attempt.putReserved(keys.get(0), createFenceValue());
+  }
+
+  public static byte[] createFenceValue() {
+    return new byte[] {FENCE};
+  }
+
+  private static boolean hasPrefix(byte[] bytes, byte[] prefix) {
+    return bytes.length >= prefix.length
+        && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  private static byte[] concatenateBytes(byte[] first, byte[] second) {
+    return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
+  }
+}

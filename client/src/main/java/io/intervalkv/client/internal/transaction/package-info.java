@@ -1,0 +1,2 @@
+/** The API of read-write transactions, with retries and idempotency keys. */
+package io.intervalkv.client.internal.transaction;
