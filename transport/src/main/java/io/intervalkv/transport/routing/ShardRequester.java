@@ -4,6 +4,7 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.diagnostics.TransactionTrace;
+import java.util.function.Consumer;
 
 /** Delivers requests to shard leaders. Confined to one event loop. */
 public interface ShardRequester {
@@ -17,6 +18,20 @@ public interface ShardRequester {
 
     /** Reports that the deadline passed. The request may or may not have been served. */
     void handleTimeout(String lastError);
+
+    static ReplyHandler of(Consumer<Reply> replyHandler, Consumer<String> timeoutHandler) {
+      return new ReplyHandler() {
+        @Override
+        public void handleReply(Reply reply) {
+          replyHandler.accept(reply);
+        }
+
+        @Override
+        public void handleTimeout(String lastError) {
+          timeoutHandler.accept(lastError);
+        }
+      };
+    }
 
     /** Returns the trace of the transaction that waits for the request. */
     default TransactionTrace getTrace() {

@@ -5,11 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.client.internal.transaction.IdempotencyRows;
 import io.intervalkv.client.tooling.RestoreRefusedException;
 import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import java.util.concurrent.CompletableFuture;
@@ -229,7 +232,25 @@ final class RestoreCoordinator implements RestoreRun {
 
   private CompletableFuture<RestoreRecord> sendToFirstShard(RestoreRecord record) {
     int shardId = session.getPublishedMap().getDataShards().get(0).shardId();
-    return RestoreRecordCall.sendRecord(session, shardId, record);
+    return sendRecord(shardId, record);
+  }
+
+  /** Offers {@code record} to one shard, and returns the record that it has afterwards. */
+  private CompletableFuture<RestoreRecord> sendRecord(int shardId, RestoreRecord record) {
+    CompletableFuture<RestoreRecord> result = new CompletableFuture<>();
+    session.submitOperation(
+        result,
+        () ->
+            Replies.requestReply(
+                session,
+                "the restore",
+                shardId,
+                new Request.UpdateRestore(record),
+                session.computeDeadlineNanos(),
+                Reply.RestoreReply.class,
+                reply -> result.complete(reply.record()),
+                result::completeExceptionally));
+    return result;
   }
 
   /** Sends a committed record to all shards, and selects the run id that they then accept. */
@@ -237,7 +258,7 @@ final class RestoreCoordinator implements RestoreRun {
     long acceptedRunId = record.isLocked() ? runId : RestoreRecord.NO_RUN_ID;
     return CompletableFuture.allOf(
             session.getPublishedMap().getDataShards().stream()
-                .map(shard -> RestoreRecordCall.sendRecord(session, shard.shardId(), record))
+                .map(shard -> sendRecord(shard.shardId(), record))
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(ignored -> runOnLoop(() -> session.getRouter().setRestoreRunId(acceptedRunId)))
         .thenApply(ignored -> record);

@@ -2,11 +2,14 @@ package io.intervalkv.client.internal.admin;
 
 import io.intervalkv.client.Administration;
 import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.UndecidedTransactions;
 import io.intervalkv.client.internal.future.Futures;
+import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.client.internal.snapshot.PinCall;
 import io.intervalkv.client.internal.snapshot.PinnedSnapshotHandle;
@@ -14,9 +17,14 @@ import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.routing.NonceRetry;
+import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Implements the administrative methods of a session. */
 public final class SessionAdministration implements Administration, ToolAccess {
@@ -41,11 +49,32 @@ public final class SessionAdministration implements Administration, ToolAccess {
 
   @Override
   public ClusterMap setNodeState(int nodeId, NodeState state) {
-    session.checkBlockingAllowed();
-    Request.SetNodeState request = new Request.SetNodeState(nodeId, state);
-    CompletableFuture<ClusterMap> result = new CompletableFuture<>();
-    session.submitOperation(result, () -> new NodeStateCall(session, result).sendRequest(request));
-    return session.awaitCall(() -> result);
+    Request request = new Request.SetNodeState(nodeId, state);
+    return awaitOperation(result -> sendNodeState(request, result));
+  }
+
+  private void sendNodeState(Request request, CompletableFuture<ClusterMap> result) {
+    int shardId = ClusterMap.METADATA_SHARD_ID;
+    ReplyHandler handler =
+        ReplyHandler.of(
+            reply -> {
+              if (reply instanceof Reply.MapReply mapReply) {
+                session.getRouter().updateClusterMap(mapReply.map());
+                result.complete(mapReply.map());
+              } else {
+                result.completeExceptionally(
+                    new DatabaseException(
+                        reply instanceof Reply.Failure failure
+                            ? failure.message()
+                            : Replies.describeUnexpected(reply)));
+              }
+            },
+            error ->
+                result.completeExceptionally(
+                    session.createTimeoutException(
+                        "the change of the node's state", shardId, error)));
+    NonceRetry.sendRequest(
+        session.getRouter(), shardId, request, session.computeDeadlineNanos(), handler);
   }
 
   @Override
@@ -63,11 +92,39 @@ public final class SessionAdministration implements Administration, ToolAccess {
     if (!getClusterMap().hasNode(nodeId)) {
       throw new IllegalArgumentException("the cluster has no node " + nodeId);
     }
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    session.submitOperation(
-        result,
-        () -> new DiskConfirmation(nodeId, isDataLossAccepted, result).sendRequest(session));
-    session.awaitCall(() -> result);
+    Request request = new Request.ConfirmDisk(isDataLossAccepted);
+    Reply reply = awaitOperation(result -> sendToNode(nodeId, request, result));
+    String refusalPrefix = "node " + nodeId + " refused the confirmation: ";
+    if (!(reply instanceof Reply.StatusReply status)) {
+      throw new DatabaseException(refusalPrefix + Replies.describeUnexpected(reply));
+    }
+    long suspectCount = status.status().counters().getOrDefault(CounterNames.SUSPECT_REPLICAS, 0L);
+    if (suspectCount > 0 && !isDataLossAccepted) {
+      throw new DatabaseException(
+          refusalPrefix
+              + suspectCount
+              + " of its replicas may have lost commits, and still wait. Start the unreachable member, or see 'intervalkv status'");
+    }
+  }
+
+  private void sendToNode(int nodeId, Request request, CompletableFuture<Reply> result) {
+    String timeoutPrefix = "node " + nodeId + " did not answer the confirmation: ";
+    ReplyHandler handler =
+        ReplyHandler.of(
+            result::complete,
+            error ->
+                result.completeExceptionally(
+                    new DatabaseUnavailableException(timeoutPrefix + error)));
+    session.getRouter().sendToNode(nodeId, request, session.computeStatusDeadlineNanos(), handler);
+  }
+
+  private <T> T awaitOperation(Consumer<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    return session.awaitCall(
+        () -> {
+          session.submitOperation(result, () -> operation.accept(result));
+          return result;
+        });
   }
 
   @Override
@@ -75,12 +132,8 @@ public final class SessionAdministration implements Administration, ToolAccess {
     if (minAge.isNegative()) {
       throw new IllegalArgumentException("minAge=" + minAge + " is negative");
     }
-    session.checkBlockingAllowed();
     long minAgeMillis = minAge.toMillis();
-    CompletableFuture<UndecidedTransactions> result = new CompletableFuture<>();
-    session.submitOperation(
-        result, () -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
-    return session.awaitCall(() -> result);
+    return awaitOperation(result -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
   }
 
   @Override
@@ -95,7 +148,6 @@ public final class SessionAdministration implements Administration, ToolAccess {
 
   @Override
   public PinnedSnapshot pinSnapshot(long pinId, Duration duration) {
-    session.checkBlockingAllowed();
     SnapshotToken token =
         session.awaitCall(() -> PinCall.createPin(session, duration, () -> pinId));
     return new PinnedSnapshotHandle(session, token, /* isCreator= */ true);

@@ -10,7 +10,7 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,27 +45,22 @@ final class StatusQuery {
     }
     long deadlineNanos = session.computeStatusDeadlineNanos();
     for (NodeInfo node : pendingNodes) {
-      ShardRequester.ReplyHandler handler =
-          new ShardRequester.ReplyHandler() {
-            @Override
-            public void handleReply(Reply reply) {
-              if (reply instanceof Reply.StatusReply statusReply) {
-                reportedPins.addAll(statusReply.status().pins());
-                addReport(
-                    new NodeReport(node, StatusConverter.convertNode(statusReply.status()), null));
-              } else {
-                addReport(new NodeReport(node, null, Replies.describeUnexpected(reply)));
-              }
-            }
-
-            @Override
-            public void handleTimeout(String lastError) {
-              addReport(new NodeReport(node, null, lastError));
-            }
-          };
+      ReplyHandler handler =
+          ReplyHandler.of(
+              reply -> handleReply(node, reply),
+              error -> addReport(new NodeReport(node, null, error)));
       session
           .getRouter()
           .sendToNode(node.nodeId(), new Request.GetStatus(), deadlineNanos, handler);
+    }
+  }
+
+  private void handleReply(NodeInfo node, Reply reply) {
+    if (reply instanceof Reply.StatusReply statusReply) {
+      reportedPins.addAll(statusReply.status().pins());
+      addReport(new NodeReport(node, StatusConverter.convertNode(statusReply.status()), null));
+    } else {
+      addReport(new NodeReport(node, null, Replies.describeUnexpected(reply)));
     }
   }
 

@@ -10,7 +10,7 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.UndecidedVote;
-import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -44,7 +44,9 @@ final class UndecidedQuery {
               shard.shardId(),
               new Request.ListUndecided(minAgeMillis),
               deadlineNanos,
-              new Handler(shard.shardId()));
+              ReplyHandler.of(
+                  reply -> addVotes(shard.shardId(), reply),
+                  error -> addError(shard.shardId(), error)));
     }
   }
 
@@ -62,32 +64,22 @@ final class UndecidedQuery {
     result.complete(new UndecidedTransactions(entries, omittedVoteCount, errorsByShardId));
   }
 
-  private final class Handler implements ShardRequester.ReplyHandler {
-    private final int shardId;
-
-    Handler(int shardId) {
-      this.shardId = shardId;
-    }
-
-    @Override
-    public void handleReply(Reply reply) {
-      if (reply instanceof Reply.UndecidedReply undecided) {
-        omittedVoteCount += undecided.omittedCount();
-        for (UndecidedVote vote : undecided.votes()) {
-          votesById
-              .computeIfAbsent(vote.id(), id -> new TreeMap<>())
-              .put(shardId, StatusConverter.convertVote(vote));
-        }
-        finishShard();
-      } else {
-        result.completeExceptionally(Replies.createRefusalException("the query", shardId, reply));
+  private void addVotes(int shardId, Reply reply) {
+    if (reply instanceof Reply.UndecidedReply undecided) {
+      omittedVoteCount += undecided.omittedCount();
+      for (UndecidedVote vote : undecided.votes()) {
+        votesById
+            .computeIfAbsent(vote.id(), id -> new TreeMap<>())
+            .put(shardId, StatusConverter.convertVote(vote));
       }
-    }
-
-    @Override
-    public void handleTimeout(String lastError) {
-      errorsByShardId.put(shardId, lastError);
       finishShard();
+    } else {
+      result.completeExceptionally(Replies.createRefusalException("the query", shardId, reply));
     }
+  }
+
+  private void addError(int shardId, String lastError) {
+    errorsByShardId.put(shardId, lastError);
+    finishShard();
   }
 }

@@ -3,14 +3,12 @@ package io.intervalkv.client.internal.commit;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.TransactionId;
-import io.intervalkv.client.internal.session.ClockLagRetry;
 import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.transport.routing.ShardRequester;
 import java.util.function.Consumer;
 
 /** Asks an attempt's home shard for its final outcome. */
@@ -25,35 +23,27 @@ public final class OutcomeQuery {
       Consumer<Decision> decisionHandler,
       Consumer<RuntimeException> errorHandler) {
     int shardId = session.findShardId(id.attemptId().homePosition());
-    ShardRequester.ReplyHandler handler =
-        new ShardRequester.ReplyHandler() {
-          @Override
-          public void handleReply(Reply reply) {
-            ParticipantState state =
-                reply instanceof Reply.StateReply stateReply ? stateReply.state() : null;
-            if (state instanceof Decision decision) {
-              if (decision instanceof ParticipantState.Committed committed) {
-                session.versions.acknowledgeVersion(
-                    committed.version(), () -> decisionHandler.accept(decision), errorHandler);
-              } else {
-                decisionHandler.accept(decision);
-              }
-            } else if (state instanceof ParticipantState.Forgotten) {
-              errorHandler.accept(new OutcomeExpiredException(id));
-            } else {
-              errorHandler.accept(
-                  Replies.createRefusalException("the outcome query", shardId, reply));
-            }
-          }
-
-          @Override
-          public void handleTimeout(String lastError) {
+    Replies.requestReply(
+        session,
+        "the outcome query",
+        shardId,
+        new Request.GetOutcome(id.attemptId()),
+        deadlineNanos,
+        Reply.StateReply.class,
+        reply -> {
+          if (reply.state() instanceof ParticipantState.Committed committed) {
+            session.versions.acknowledgeVersion(
+                committed.version(), () -> decisionHandler.accept(committed), errorHandler);
+          } else if (reply.state() instanceof Decision decision) {
+            decisionHandler.accept(decision);
+          } else if (reply.state() instanceof ParticipantState.Forgotten) {
+            errorHandler.accept(new OutcomeExpiredException(id));
+          } else {
             errorHandler.accept(
-                session.createTimeoutException("the outcome query", shardId, lastError));
+                Replies.createRefusalException("the outcome query", shardId, reply));
           }
-        };
-    ClockLagRetry.sendRequest(
-        session, shardId, new Request.GetOutcome(id.attemptId()), deadlineNanos, handler);
+        },
+        errorHandler);
   }
 
   public static CommitResult convertDecision(Decision decision) {

@@ -4,7 +4,7 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -95,23 +95,17 @@ public final class FreshVersionQuery {
         finishShard("shard " + shardId + " has no reachable leader");
         return;
       }
-      ShardRequester.ReplyHandler handler =
-          new ShardRequester.ReplyHandler() {
-            @Override
-            public void handleReply(Reply reply) {
-              if (reply instanceof Reply.VersionReply versionReply) {
-                maxVersion = Math.max(maxVersion, versionReply.version());
-                finishShard(null);
-              } else {
-                finishShard(Replies.describeRefusal("the version query", shardId, reply));
-              }
-            }
-
-            @Override
-            public void handleTimeout(String lastError) {
-              finishShard("shard " + shardId + " did not answer: " + lastError);
-            }
-          };
+      ReplyHandler handler =
+          ReplyHandler.of(
+              reply -> {
+                if (reply instanceof Reply.VersionReply versionReply) {
+                  maxVersion = Math.max(maxVersion, versionReply.version());
+                  finishShard(null);
+                } else {
+                  finishShard(Replies.describeRefusal("the version query", shardId, reply));
+                }
+              },
+              error -> finishShard("shard " + shardId + " did not answer: " + error));
       session
           .getRouter()
           .sendRequest(shardId, new Request.GetFreshVersion(), deadlineNanos, handler);

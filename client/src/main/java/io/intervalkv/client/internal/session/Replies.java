@@ -5,6 +5,9 @@ import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
+import java.util.function.Consumer;
 
 /** Classifies and measures replies, and converts refusals to error messages. */
 public final class Replies {
@@ -35,6 +38,33 @@ public final class Replies {
     return hasErrorCode(reply, ErrorCode.SNAPSHOT_TOO_OLD)
         ? new SnapshotTooOldException(message)
         : new DatabaseException(message);
+  }
+
+  /**
+   * Sends {@code request} through a {@link ClockLagRetry}, and calls one of the handlers once.
+   *
+   * @param action names the request in an exception, such as "the read"
+   */
+  public static <R extends Reply> void requestReply(
+      Session session,
+      String action,
+      int shardId,
+      Request request,
+      long deadlineNanos,
+      Class<R> replyType,
+      Consumer<R> replyHandler,
+      Consumer<RuntimeException> errorHandler) {
+    ReplyHandler handler =
+        ReplyHandler.of(
+            reply -> {
+              if (replyType.isInstance(reply)) {
+                replyHandler.accept(replyType.cast(reply));
+              } else {
+                errorHandler.accept(createRefusalException(action, shardId, reply));
+              }
+            },
+            error -> errorHandler.accept(session.createTimeoutException(action, shardId, error)));
+    ClockLagRetry.sendRequest(session, shardId, request, deadlineNanos, handler);
   }
 
   /** Returns the size of the values and scanned keys in {@code reply}. */

@@ -1,9 +1,8 @@
 package io.intervalkv.client.internal.session;
 
-import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * as after a suspension of the machine, could have an expired outcome from the start. Confined to
  * the event loop.
  */
-public final class ServerTimeQuery implements ShardRequester.ReplyHandler {
+public final class ServerTimeQuery {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Session session;
@@ -47,22 +46,13 @@ public final class ServerTimeQuery implements ShardRequester.ReplyHandler {
 
   private void sendQuery(int shardId) {
     long deadlineNanos = session.getNowNanos() + TIMEOUT_NANOS;
+    ReplyHandler handler = ReplyHandler.of(reply -> finishQuery(), error -> finishQuery());
     if (session.getRouter().wasShardUnavailable(shardId)) {
       // A follower's map would count as the end of the outage. Its redirect has the time too.
-      session.getRouter().probeShard(shardId, deadlineNanos, this);
+      session.getRouter().probeShard(shardId, deadlineNanos, handler);
     } else {
-      session.getRouter().sendRequest(shardId, new Request.GetClusterMap(), deadlineNanos, this);
+      session.getRouter().sendRequest(shardId, new Request.GetClusterMap(), deadlineNanos, handler);
     }
-  }
-
-  @Override
-  public void handleReply(Reply reply) {
-    finishQuery();
-  }
-
-  @Override
-  public void handleTimeout(String lastError) {
-    finishQuery();
   }
 
   private void finishQuery() {

@@ -1,14 +1,12 @@
 package io.intervalkv.client.internal.snapshot;
 
 import io.intervalkv.client.SnapshotToken;
-import io.intervalkv.client.internal.session.ClockLagRetry;
 import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.transport.routing.ShardRequester;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +22,7 @@ public final class PinCall {
   private final Request.Pin request;
   private final Consumer<PinCall> completionHandler;
   private final List<Integer> confirmedShardIds = new ArrayList<>();
-  private final List<Integer> timedOutShardIds = new ArrayList<>();
+  private final List<Integer> unconfirmedShardIds = new ArrayList<>();
   private long deadlineNanos;
   private int pendingCount;
   private long maxVersion;
@@ -104,7 +102,7 @@ public final class PinCall {
             session.getRemainingNanos(deadlineNanos),
             () -> result.completeExceptionally(creationFailure));
     Request.Pin removal = createRemoval(request.pinId());
-    new PinCall(session, removal, call -> {}).sendRequests(timedOutShardIds);
+    new PinCall(session, removal, call -> {}).sendRequests(unconfirmedShardIds);
     new PinCall(session, removal, call -> result.completeExceptionally(creationFailure))
         .sendRequests(confirmedShardIds);
   }
@@ -118,8 +116,29 @@ public final class PinCall {
     pendingCount = shardIds.size();
     deadlineNanos = session.computeDeadlineNanos();
     for (int shardId : shardIds) {
-      ClockLagRetry.sendRequest(
-          session, shardId, request, deadlineNanos, new ShardHandler(shardId));
+      Replies.requestReply(
+          session,
+          "the pin request",
+          shardId,
+          request,
+          deadlineNanos,
+          Reply.PinReply.class,
+          pin -> {
+            maxVersion = Math.max(maxVersion, pin.version());
+            confirmedShardIds.add(shardId);
+            finishShard();
+          },
+          error -> {
+            unconfirmedShardIds.add(shardId);
+            failure = failure == null ? error : failure;
+            finishShard();
+          });
+    }
+  }
+
+  private void finishShard() {
+    if (--pendingCount == 0) {
+      completionHandler.accept(this);
     }
   }
 
@@ -141,39 +160,5 @@ public final class PinCall {
               .formatted(duration, TimeUnit.MICROSECONDS.toHours(Limits.MAX_PIN_MICROS)));
     }
     return micros;
-  }
-
-  private final class ShardHandler implements ShardRequester.ReplyHandler {
-    private final int shardId;
-
-    ShardHandler(int shardId) {
-      this.shardId = shardId;
-    }
-
-    @Override
-    public void handleReply(Reply reply) {
-      if (reply instanceof Reply.PinReply pin) {
-        maxVersion = Math.max(maxVersion, pin.version());
-        confirmedShardIds.add(shardId);
-        finishShard(null);
-      } else {
-        finishShard(Replies.createRefusalException("the pin", shardId, reply));
-      }
-    }
-
-    @Override
-    public void handleTimeout(String lastError) {
-      timedOutShardIds.add(shardId);
-      finishShard(session.createTimeoutException("the pin request", shardId, lastError));
-    }
-
-    private void finishShard(@Nullable RuntimeException shardFailure) {
-      if (failure == null) {
-        failure = shardFailure;
-      }
-      if (--pendingCount == 0) {
-        completionHandler.accept(PinCall.this);
-      }
-    }
   }
 }
