@@ -22,7 +22,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adds to several counters of one shard, with a round trip of 2 ms. All times are simulated. */
 class CounterContentionTest {
@@ -48,9 +47,6 @@ class CounterContentionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no attempt claims the counters that it only adds to",
-      withExceptions = AssertionError.class)
   void commitsAddsToCountersThatOthersKeepReading() {
     for (int index = 0; index < 100; index++) {
       Key shipment = Key.of("shipment" + index);

@@ -66,7 +66,7 @@ class ShardIntentTest {
         isRenewed,
         claim.readMode(),
         /* isLongWait= */ false,
-        claim.maxWaitMicros(),
+        isRenewed ? claim.maxWaitMicros() : 15_000,
         /* queueDelayMicros= */ 0,
         /* plainKeyCount= */ 1);
   }
@@ -397,6 +397,24 @@ class ShardIntentTest {
     assertThat(secondRead.reply).isNull();
     shard.advanceMillis(5);
     assertThat(secondRead.getResult().writeVersion()).isZero();
+  }
+
+  @Test
+  void servesSharedClaimFirstUnlessOneHasJustHadTheKey() {
+    List<IntentClaim> writers = List.of(createClaim(), createClaim(), createClaim());
+    List<Call> writes = writers.stream().map(claim -> shard.readForUpdate(claim, key)).toList();
+    IntentClaim reader = createPlainClaim(true);
+    Call firstRead = shard.readForUpdate(reader, key);
+    releaseIntents(writers.get(0));
+    assertThat(firstRead.reply).isNotNull();
+    assertThat(writes.get(1).reply).isNull();
+
+    shard.advanceMillis(10);
+    releaseIntents(reader);
+    Call secondRead = shard.readForUpdate(createPlainClaim(true), key);
+    releaseIntents(writers.get(1));
+    assertThat(writes.get(2).reply).isNotNull();
+    assertThat(secondRead.reply).isNull();
   }
 
   @Test

@@ -113,7 +113,7 @@ final class RawConnection implements AutoCloseable {
       case DATA -> receivedBytes += chunk.getRemainingBytes();
       case CREDIT -> creditBytes += chunk.readVarInt();
       case CLOSE -> closeReason = chunk.readString();
-      case OPEN -> throw new IOException("the accepting side sent OPEN");
+      case OPEN, TRACE -> throw new IOException("the accepting side sent " + type);
     }
   }
 }

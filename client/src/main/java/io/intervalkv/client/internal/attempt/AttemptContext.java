@@ -30,6 +30,7 @@ public final class AttemptContext {
 
   private long startMicros;
   private int conflictCount;
+  private boolean isProtectionRequested;
   private long refusalNanos = Long.MAX_VALUE;
 
   /** Sorted. The keys could take megabytes, and a collision only claims a key exclusively. */
@@ -109,7 +110,12 @@ public final class AttemptContext {
 
   /** Returns whether the attempt claims everything that it reads, and renews its intents. */
   boolean isProtected() {
-    return conflictCount >= PROTECTED_CONFLICT_COUNT;
+    return isProtectionRequested || conflictCount >= PROTECTED_CONFLICT_COUNT;
+  }
+
+  /** Protects all later attempts, whatever the conflict count. */
+  void protectRetries() {
+    isProtectionRequested = true;
   }
 
   boolean wasWritten(Key key) {

@@ -36,8 +36,13 @@ public final class IntentSet {
   /** The queue delay as a multiple of the longest known wait for another key. */
   private static final int QUEUE_DELAY_FACTOR = 30;
 
-  /** A tentative claim can wait for 150 ms, and then still needs a read and a commit. */
+  /** With a shorter timeout, the waits of tentative claims cost more commits than they save. */
   private static final long MIN_TENTATIVE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /**
+   * An unprotected retry of so many read calls would probably abort too, and use up the timeout.
+   */
+  private static final int LONG_ATTEMPT_CALL_COUNT = 8;
 
   private final Session session;
   private final AttemptContext context;
@@ -103,15 +108,7 @@ public final class IntentSet {
         && entry.plainCallIndex != KeyEntry.NO_CALL
         && context.getConflictCount() == 0
         && session.getTimeoutNanos(context.getOptions()) >= MIN_TENTATIVE_TIMEOUT_NANOS
-        && writeHistory.isWriteLikely(entry.plainCallIndex)
-        && !isLeaderOverloaded(entry.key);
-  }
-
-  /** The releases after refusals and timeouts would add to such a leader's load. */
-  private boolean isLeaderOverloaded(Key key) {
-    int shardId = session.findShardId(key);
-    return session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(session.getNowNanos())
-        > 0;
+        && writeHistory.isWriteLikely(entry.plainCallIndex);
   }
 
   /**
@@ -119,6 +116,9 @@ public final class IntentSet {
    */
   public void recordResult(CommitResult result, boolean isBodyComplete) {
     if (result instanceof CommitResult.Aborted aborted && isConflict(aborted.reason())) {
+      if (readCallCount >= LONG_ATTEMPT_CALL_COUNT) {
+        context.protectRetries();
+      }
       writeHistory =
           context
               .contention
@@ -252,18 +252,14 @@ public final class IntentSet {
     for (int index = 0; index < entries.size(); index++) {
       plainKeyCount += entries.get(index).isClaimed && !entries.get(index).isExclusive ? 1 : 0;
     }
-    while (ownerId == IntentClaim.NO_OWNER) {
-      ownerId = session.getLoop().getRandom().nextLong();
-    }
-    shardIds.set(shardId);
-    claimCount++;
-    if (context.isProtected() && renewalTimer == null) {
-      scheduleRenewal();
-    }
+    addShard(shardId);
     long longWaitNanos = computeLongWaitNanos(deadlineNanos);
     long waitNanos = isLongWait ? longWaitNanos : Math.min(longWaitNanos, getShortWaitNanos());
     if (context.isProtected()) {
       claimDeadlineNanos = session.getNowNanos() + waitNanos;
+    } else if (plainKeyCount > 0) {
+      // After a tentative wait, the attempt may still abort and have to wait again.
+      waitNanos = Math.min(waitNanos, longWaitNanos / 4);
     }
     return new IntentClaim(
         ownerId,
@@ -274,6 +270,34 @@ public final class IntentSet {
         Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)),
         Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(queueDelayNanos)),
         plainKeyCount);
+  }
+
+  /**
+   * Returns a tentative claim that does not wait, for {@code keyCount} counters. Readers of a
+   * claimed key bound their votes, whoever has the intent, so that an add need not wait for them.
+   */
+  public IntentClaim createAddClaim(int shardId, int keyCount) {
+    addShard(shardId);
+    return new IntentClaim(
+        ownerId,
+        context.getStartMicros(),
+        /* isRenewed= */ false,
+        ReadMode.NEVER,
+        /* isLongWait= */ false,
+        /* maxWaitMicros= */ 0,
+        /* queueDelayMicros= */ 0,
+        keyCount);
+  }
+
+  private void addShard(int shardId) {
+    while (ownerId == IntentClaim.NO_OWNER) {
+      ownerId = session.getLoop().getRandom().nextLong();
+    }
+    shardIds.set(shardId);
+    claimCount++;
+    if (context.isProtected() && renewalTimer == null) {
+      scheduleRenewal();
+    }
   }
 
   /** Releases all intents. Later claims get a new owner, which no late message can affect. */

@@ -32,8 +32,8 @@ final class IntentQueue {
     final IntentClaim claim;
     final long maxWaitNanos;
 
-    /** The start of the transaction plus the claim's queue delay. */
-    final long orderMicros;
+    /** See {@link #assignOrder}. */
+    long orderMicros;
 
     /** The index of the key whose intent is acquired next. */
     int keyIndex;
@@ -103,7 +103,14 @@ final class IntentQueue {
   /** Like {@link #holdNanos}, but grows too slowly to follow a stall or the warm-up of a JVM. */
   private long sustainedHoldNanos = MIN_HOLD_NANOS;
 
-  IntentQueue(long nowNanos, long initialHoldNanos) {
+  /** Whether the present holder has a shared claim. */
+  private boolean isGrantShared;
+
+  /** Until then, shared claims queue like all others. */
+  private long nextPriorityNanos;
+
+  IntentQueue(long nowNanos, long initialHoldNanos, boolean isGrantShared) {
+    this.isGrantShared = isGrantShared;
     this.grantNanos = nowNanos;
     this.holdNanos = Math.max(MIN_HOLD_NANOS, initialHoldNanos);
   }
@@ -124,6 +131,22 @@ final class IntentQueue {
                 waiter.claim.isLongWait()
                     && waiter.owner.getStartMicros() < reader.getStartMicros()
                     && nowNanos - waiter.queuedAtNanos > waiter.maxWaitNanos / STARVATION_DIVISOR);
+  }
+
+  /**
+   * Orders {@code acquisition} by the start of its transaction plus its queue delay. The shared
+   * claim of a long transaction goes first instead, because it blocks its other keys while it
+   * waits. The key is then left to the writers for as long as the last shared claim had it.
+   */
+  void assignOrder(Acquisition acquisition, long nowNanos) {
+    boolean hasPriority =
+        acquisition.getType() == IntentClaim.Type.SHARED
+            && !acquisition.claim.isLongWait()
+            && !isGrantShared
+            && nowNanos >= nextPriorityNanos;
+    acquisition.orderMicros =
+        acquisition.owner.getStartMicros()
+            + (hasPriority ? Long.MIN_VALUE : acquisition.claim.queueDelayMicros());
   }
 
   /** Returns the index at which {@code acquisition} would queue. */
@@ -186,8 +209,12 @@ final class IntentQueue {
     return grantNanos;
   }
 
-  void recordGrant(long nowNanos) {
+  void recordGrant(IntentClaim.Type type, long nowNanos) {
     long sampleNanos = nowNanos - grantNanos;
+    if (isGrantShared) {
+      nextPriorityNanos = nowNanos + sampleNanos;
+    }
+    isGrantShared = type == IntentClaim.Type.SHARED;
     holdNanos += (sampleNanos - holdNanos) / SMOOTHING_DIVISOR;
     sustainedHoldNanos =
         Math.max(

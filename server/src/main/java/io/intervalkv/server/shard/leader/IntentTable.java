@@ -111,7 +111,7 @@ final class IntentTable {
       return;
     }
     Acquisition acquisition = new Acquisition(request, responder, owner, claim, firstStateIndex);
-    acquisition.tentativeDeadlineNanos = term.getMonotonicNanos() + getBaseLeaseNanos() / 2;
+    acquisition.tentativeDeadlineNanos = term.getMonotonicNanos() + acquisition.maxWaitNanos;
     if (request.atVersion() == Request.Read.LATEST && acquisition.shouldRead()) {
       acquisition.barrier = reads.logBarrier(request);
     }
@@ -176,8 +176,8 @@ final class IntentTable {
       owners.addEntry(ownerId, owner);
     }
     owner.connectionId = responder.getConnectionId();
-    owner.isRenewed = claim.isRenewed();
-    owner.setDurationNanos(claim.isRenewed() ? RENEWED_LEASE_NANOS : getBaseLeaseNanos());
+    owner.isRenewed |= claim.isRenewed();
+    owner.setDurationNanos(owner.isRenewed ? RENEWED_LEASE_NANOS : getBaseLeaseNanos());
     scheduleSweep();
     return owner;
   }
@@ -302,6 +302,7 @@ final class IntentTable {
     KeyState state = keys.pinState(acquisition.request.keys().get(keyIndex));
     contention.recordConflict(state.getKey());
     IntentQueue queue = getOrCreateQueue(state.getKey());
+    queue.assignOrder(acquisition, term.getMonotonicNanos());
     int position = queue.findPosition(acquisition);
     int turnCount = queue.countTurns(position);
     // A refusal would expose all reads of a renewed claim's attempt to writers.
@@ -327,7 +328,9 @@ final class IntentTable {
     return queue != null
         ? queue
         : new IntentQueue(
-            term.getMonotonicNanos(), HANDOVER_ROUND_TRIP_COUNT * roundTrip.getNanos());
+            term.getMonotonicNanos(),
+            HANDOVER_ROUND_TRIP_COUNT * roundTrip.getNanos(),
+            sharedIntents.isShared(key));
   }
 
   /** Takes over one pin of {@code state}. */
@@ -388,7 +391,7 @@ final class IntentTable {
     Acquisition first =
         queue.waiters.stream().filter(waiter -> !waiter.owner.isReleased).findFirst().orElse(null);
     if (first != null && computeDueNanos(state, queue, nowNanos) <= nowNanos) {
-      queue.recordGrant(nowNanos);
+      queue.recordGrant(first.getType(), nowNanos);
       grantIntent(first.owner, keys.pinState(state.getKey()), first.getType());
     }
     // Older transactions and slow holders can make a wait longer than its estimate.
