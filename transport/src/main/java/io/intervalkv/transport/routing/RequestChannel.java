@@ -106,6 +106,13 @@ final class RequestChannel {
     return unansweredSinceNanos == 0 ? 0 : nowNanos - unansweredSinceNanos;
   }
 
+  /** Returns since when the endpoint has neither replied nor made progress, or else the maximum. */
+  long getSilenceStartNanos() {
+    return unansweredSinceNanos == 0
+        ? Long.MAX_VALUE
+        : Math.max(unansweredSinceNanos, getProgressNanos());
+  }
+
   void recordLeaderHint(long nowNanos) {
     contradiction.recordHint(nowNanos);
   }

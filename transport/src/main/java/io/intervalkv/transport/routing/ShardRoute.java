@@ -43,6 +43,9 @@ final class ShardRoute {
   private long leaderChangeNanos;
   private long lastReplyNanos;
 
+  /** Whether the presumed leader has answered a request since it was selected. */
+  private boolean isLeaderConfirmed;
+
   /** Since when requests have been waiting without a reply from a leader, or 0. */
   private long silenceStartNanos;
 
@@ -73,6 +76,25 @@ final class ShardRoute {
 
   EndpointLoad getLeaderLoad() {
     return lastLeader.getLoad();
+  }
+
+  /** Returns the endpoint of the presumed leader, or {@link Endpoints#NONE} during a search. */
+  int getLeaderEndpoint() {
+    return leader == null ? Endpoints.NONE : leader.getEndpoint();
+  }
+
+  boolean isConfirmedLeader(RequestChannel channel) {
+    return isLeaderConfirmed && channel == leader;
+  }
+
+  /** Has no effect while requests are pending, because their replies show the actual leader. */
+  void presumeLeaderOnNode(int nodeId, long nowNanos) {
+    RequestChannel replica = findReplicaOnNode(nodeId);
+    if (replica != null && requests.isEmpty()) {
+      // The former leader has forwarded the last decisions.
+      lastLeader = replica;
+      changeLeader(replica, nowNanos);
+    }
   }
 
   boolean hasRequests() {
@@ -178,6 +200,7 @@ final class ShardRoute {
     } else if (search.hasRecentRound(nowNanos)) {
       continueSearch(request, nowNanos);
     }
+    isLeaderConfirmed |= source == leader;
   }
 
   /**
@@ -312,6 +335,15 @@ final class ShardRoute {
     return null;
   }
 
+  @Nullable RequestChannel findReplicaOnNode(int nodeId) {
+    for (RequestChannel replica : replicas) {
+      if (Endpoints.getNodeId(replica.getEndpoint()) == nodeId) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
   /** Describes why {@code request} is not being answered. */
   String describeErrors(PendingRequest request) {
     List<String> errors = new ArrayList<>();
@@ -340,6 +372,7 @@ final class ShardRoute {
 
   private void changeLeader(RequestChannel newLeader, long nowNanos) {
     leader = newLeader;
+    isLeaderConfirmed = false;
     if (newLeader != lastLeader) {
       newLeader.getLoad().inheritThreshold(lastLeader.getLoad(), nowNanos);
       lastLeader = newLeader;
@@ -352,10 +385,15 @@ final class ShardRoute {
     }
   }
 
+  /**
+   * The silence of the leader's endpoint counts for all of its shards. A session with few requests
+   * would otherwise wait for a failed node once for each of them.
+   */
   private long computeSearchDueNanos() {
     return leader == null
         ? search.computeDueNanos(silenceStartNanos)
-        : search.computeDueNanos(silenceStartNanos, getExpectedDelayNanos());
+        : search.computeDueNanos(
+            Math.min(silenceStartNanos, leader.getSilenceStartNanos()), getExpectedDelayNanos());
   }
 
   private void searchIfDue(long nowNanos) {

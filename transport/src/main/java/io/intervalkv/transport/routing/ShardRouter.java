@@ -546,7 +546,19 @@ public final class ShardRouter implements ShardRequester {
               route.addHintedReplica(hinted);
             }
           }
+          boolean isFromLeader = route.isConfirmedLeader(channel);
           route.handleRedirect(request, channel, failure, nowNanos);
+          if (isFromLeader
+              && hint != Endpoints.NONE
+              && route.getLeaderEndpoint() == hint
+              && route.getShardId() != ClusterMap.METADATA_SHARD_ID) {
+            LeaderGroups.followTransfer(
+                routes,
+                route,
+                Endpoints.getNodeId(channel.getEndpoint()),
+                Endpoints.getNodeId(hint),
+                nowNanos);
+          }
           yield true;
         }
         case QUEUE_FULL, LOG_BACKLOG, WAIT_EXPIRED -> {
