@@ -48,8 +48,8 @@ class GatheredLeadersTest {
     startLoad(1, ClusterConfiguration.DEFAULT.withSize(3, SHARD_COUNT), 100);
     assertThat(countShardsByLeader()).hasSize(3);
 
-    load.setRate(3000);
-    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(14));
+    load.setRate(1200);
+    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(33));
 
     assertThat(results.failedCount).isZero();
     assertThat(countShardsByLeader()).hasSize(1);
@@ -69,6 +69,44 @@ class GatheredLeadersTest {
     ReservationLoad.Results afterward = load.measurePeriod(Duration.ofSeconds(10));
     assertThat(onset.failedCount + afterward.failedCount).isZero();
     assertThat(countElections()).isEqualTo(electionCount + SHARD_COUNT);
+  }
+
+  /** The backlog after a stall does not show that the leader lacks headroom. */
+  @Test
+  void staysGatheredAfterSingleStalls() {
+    OpenLoad openLoad = startLimitedCluster(1);
+    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
+    long electionCount = countElections();
+
+    for (int stallMillis = 10; stallMillis <= 40; stallMillis += 10) {
+      Duration stall = Duration.ofMillis(stallMillis);
+      leader.getLoops().forEach(loop -> loop.pause(stall));
+      openLoad.runPhase(BASE_RATE, 3);
+    }
+
+    assertThat(countElections()).isEqualTo(electionCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void spreadsBeforeLoadStepIsRefusedAndGathersAfterIt(int seed) {
+    OpenLoad openLoad = startLimitedCluster(seed);
+    long electionCount = countElections();
+    long transferCount = cluster.getServerEventCount(CounterNames.LEADERSHIP_TRANSFERS);
+
+    OpenLoad.Phase step = openLoad.startPhase(1200, 8, _ -> true);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(150));
+    assertThat(cluster.getServerEventCount(CounterNames.LEADERSHIP_TRANSFERS))
+        .isEqualTo(transferCount + 2);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(7850));
+    assertThat(countElections()).isEqualTo(electionCount + 2);
+    assertThat(countShardsByLeader()).hasSize(3);
+    openLoad.runPhase(BASE_RATE, 8);
+
+    System.out.println("slowest transaction of the step: " + step.maxLatencyMillis + " ms");
+    assertThat(step.committedCount).isEqualTo(step.startedCount);
+    assertThat(step.maxLatencyMillis).isLessThan(350);
+    assertThat(countShardsByLeader()).hasSize(1);
   }
 
   /** The limits are those of {@link OverloadTest}, whose leaders start spread. */

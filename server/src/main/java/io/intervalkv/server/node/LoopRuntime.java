@@ -183,11 +183,11 @@ final class LoopRuntime
     participantMonitor.setFollowerBudgetBytes(followerBudgetBytes);
     peerMonitor.tick(nowNanos);
 
+    sampler.tick(nowNanos);
     restartCheck.tick(nowNanos);
     for (ReplicaDriver replica : replicas) {
       replica.tick(nowNanos);
     }
-    sampler.tick(nowNanos);
 
     if (restartCheck.getUncheckedCount() > 0) {
       peerMonitor.getTickTimer().recordActivity();

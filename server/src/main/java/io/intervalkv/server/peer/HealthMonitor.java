@@ -15,15 +15,8 @@ public final class HealthMonitor {
   /** The health of this node and of its peers, by node id. */
   public record View(long number, Map<Integer, NodeHealth> healthByNodeId) {}
 
-  /** See {@link LoopSampler}. The counts of replicas are those of data shards. */
-  record LoopSample(
-      long storageNanos,
-      long roundTripNanos,
-      int leaderCount,
-      int replicaCount,
-      long servedRequestCount,
-      boolean isQueueGrowing,
-      double utilization) {}
+  /** See {@link LoopSampler}. */
+  record LoopSample(long storageNanos, long roundTripNanos, LoopLoad.Sample load) {}
 
   private final FailureDetectionSettings.Leadership settings;
   private final SchedulingSampler scheduling;
@@ -80,12 +73,12 @@ public final class HealthMonitor {
     for (LoopSample sample : samplesByEndpoint.values()) {
       storageNanos = Math.max(storageNanos, sample.storageNanos);
       roundTripNanos = Math.max(roundTripNanos, sample.roundTripNanos);
-      leaderCount += sample.leaderCount;
-      replicaCount += sample.replicaCount;
-      servedRequestCount += sample.servedRequestCount;
+      leaderCount += sample.load.leaderCount();
+      replicaCount += sample.load.replicaCount();
+      servedRequestCount += sample.load.servedRequestCount();
     }
     int leaderPercent = Math.ceilDiv(100 * leaderCount, Math.max(1, replicaCount));
-    saturation.recordLoad(newSample.isQueueGrowing, newSample.utilization, leaderPercent, nowNanos);
+    saturation.recordLoad(newSample.load, leaderPercent, nowNanos);
     return new NodeHealth(
         toMicros(scheduling.getRecentMeanNanos()),
         toMicros(scheduling.getLongTermMeanNanos()),

@@ -89,7 +89,7 @@ public final class LoopHealth {
             (long) (peakDelayNanos * StrictMath.exp(-elapsedNanos / PEAK_TIME_CONSTANT_NANOS)));
   }
 
-  private static double computeWeight(long durationNanos, double timeConstantNanos) {
+  static double computeWeight(long durationNanos, double timeConstantNanos) {
     return -StrictMath.expm1(-durationNanos / timeConstantNanos);
   }
 

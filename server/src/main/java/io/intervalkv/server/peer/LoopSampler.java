@@ -8,8 +8,6 @@ public final class LoopSampler {
   /** The delays outlast the burst after a takeover. */
   private static final double DELAY_TIME_CONSTANT_NANOS = 2e9;
 
-  private static final double UTILIZATION_TIME_CONSTANT_NANOS = 500e6;
-
   /** One sample of an idle or a paused loop counts for at most this long. */
   private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -22,14 +20,12 @@ public final class LoopSampler {
   private final PeerMonitor peerMonitor;
   private final LoopLoad load;
   private long lastSampleNanos;
-  private long lastCpuNanos;
   private long nextSampleNanos;
   private long roundTripWindowEndNanos;
   private long minRoundTripNanos = Long.MAX_VALUE;
   private long windowRoundTripNanos;
   private double storageNanos;
   private double roundTripNanos;
-  private double utilization;
 
   public LoopSampler(
       FailureDetectionSettings settings, EventLoop loop, int endpoint, PeerMonitor peerMonitor) {
@@ -39,46 +35,31 @@ public final class LoopSampler {
     this.peerMonitor = peerMonitor;
     this.load = peerMonitor.getHealth().getLoad();
     this.lastSampleNanos = loop.getMonotonicNanos();
-    this.lastCpuNanos = loop.getCpuNanos();
   }
 
   public void tick(long nowNanos) {
     peerMonitor.getHealthMonitor().getSchedulingSampler().continueSampling();
     sampleRoundTrip(nowNanos);
-    if (nowNanos >= nextSampleNanos || load.isQueueGrowing) {
-      publishSample(nowNanos);
+    LoopLoad.Sample loadSample = load.finishTick(loop.getCpuNanos(), nowNanos);
+    if (nowNanos >= nextSampleNanos || loadSample.isOverloaded()) {
+      publishSample(loadSample, nowNanos);
     }
-    load.startTick();
   }
 
-  private void publishSample(long nowNanos) {
-    long elapsedNanos = Math.max(1, nowNanos - lastSampleNanos);
-    double sampleNanos = Math.min(elapsedNanos, MAX_SAMPLE_NANOS);
-    double weight = sampleNanos / DELAY_TIME_CONSTANT_NANOS;
+  private void publishSample(LoopLoad.Sample loadSample, long nowNanos) {
+    double weight =
+        Math.min(nowNanos - lastSampleNanos, MAX_SAMPLE_NANOS) / DELAY_TIME_CONSTANT_NANOS;
     storageNanos += weight * (peerMonitor.getHealth().getMeanStorageNanos() - storageNanos);
     roundTripNanos += (roundTripNanos == 0 ? 1 : weight) * (windowRoundTripNanos - roundTripNanos);
-    long cpuNanos = loop.getCpuNanos();
-    utilization +=
-        sampleNanos
-            / UTILIZATION_TIME_CONSTANT_NANOS
-            * ((double) (cpuNanos - lastCpuNanos) / elapsedNanos - utilization);
     peerMonitor
         .getHealthMonitor()
         .recordLoop(
             endpoint,
-            new HealthMonitor.LoopSample(
-                (long) storageNanos,
-                (long) roundTripNanos,
-                load.leaderCount,
-                load.replicaCount,
-                load.servedRequestCount,
-                load.isQueueGrowing,
-                utilization),
+            new HealthMonitor.LoopSample((long) storageNanos, (long) roundTripNanos, loadSample),
             peerMonitor.getActivePeers(),
             nowNanos);
 
     lastSampleNanos = nowNanos;
-    lastCpuNanos = cpuNanos;
     nextSampleNanos = settings.computeNextDecisionNanos(nowNanos);
   }
 

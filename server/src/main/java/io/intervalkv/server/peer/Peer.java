@@ -298,7 +298,7 @@ public final class Peer {
     if (!isResponsive()
         || isPortBlocked()
         || detector.isExcluded()
-        || !monitor.getHealth().isComparable(peakDelayNanos)) {
+        || settings.isMuchSlower(peakDelayNanos, monitor.getHealth().getPeakDelayNanos())) {
       probation.recordFailure(nowNanos);
     }
     boolean isKeepaliveDue = nowNanos >= nextKeepaliveNanos;

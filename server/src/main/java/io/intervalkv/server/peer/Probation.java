@@ -12,6 +12,7 @@ public final class Probation {
   private final long minNanos;
   private long durationNanos;
   private long endNanos = Long.MIN_VALUE;
+  private long minEndNanos = Long.MIN_VALUE;
   private long resetNanos = Long.MIN_VALUE;
   private boolean hasAttempt;
 
@@ -33,6 +34,12 @@ public final class Probation {
     }
     hasAttempt = false;
     endNanos = nowNanos + durationNanos;
+    minEndNanos = nowNanos + minNanos;
+  }
+
+  /** Like {@link #hasEnded}, but without the extension for repeated failures. */
+  public boolean hasMinimumEnded(long nowNanos) {
+    return nowNanos >= minEndNanos;
   }
 
   public boolean hasEnded(long nowNanos) {

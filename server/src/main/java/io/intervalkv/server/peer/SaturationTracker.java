@@ -13,11 +13,17 @@ final class SaturationTracker {
   /** An attempt has succeeded once it has lasted this many times the shortest backoff. */
   private static final int SUCCESS_FACTOR = 2;
 
+  /** A node that saturates with a smaller share has not tried to lead its group. */
+  private static final int MAX_SPREAD_PERCENT = 50;
+
   private static final int MAX_BACKOFF_FACTOR = 32;
 
   private final long minBackoffNanos;
   private long backoffNanos;
   private long endNanos = Long.MIN_VALUE;
+
+  /** Until this time, a saturation of gathered leaders repeats an earlier one. */
+  private long attemptDeadlineNanos = Long.MIN_VALUE;
 
   SaturationTracker(FailureDetectionSettings settings) {
     this.minBackoffNanos = settings.leaderReturnDelay().toNanos();
@@ -27,18 +33,16 @@ final class SaturationTracker {
   /**
    * Reports one loop's load. That of a node without leaderships is ignored, because no transfer
    * could lower it.
-   *
-   * @param utilization the share of the time in which the loop's thread has run
    */
-  void recordLoad(boolean isQueueGrowing, double utilization, int leaderPercent, long nowNanos) {
+  void recordLoad(LoopLoad.Sample load, int leaderPercent, long nowNanos) {
     double utilizationLimit =
         MIN_UTILIZATION_LIMIT
             + (MAX_UTILIZATION_LIMIT - MIN_UTILIZATION_LIMIT) * leaderPercent / 100;
-    if (leaderPercent == 0 || (!isQueueGrowing && utilization <= utilizationLimit)) {
+    if (leaderPercent == 0 || (!load.isOverloaded() && load.utilization() <= utilizationLimit)) {
       return;
     }
-    if (!isSaturated(nowNanos)) {
-      boolean hasAttemptFailed = nowNanos < endNanos + SUCCESS_FACTOR * minBackoffNanos;
+    if (!isSaturated(nowNanos) && leaderPercent > MAX_SPREAD_PERCENT) {
+      boolean hasAttemptFailed = nowNanos < attemptDeadlineNanos;
       backoffNanos =
           hasAttemptFailed
               ? Math.min(2 * backoffNanos, MAX_BACKOFF_FACTOR * minBackoffNanos)
@@ -46,6 +50,9 @@ final class SaturationTracker {
       endNanos = nowNanos + backoffNanos;
     }
     endNanos = Math.max(endNanos, nowNanos + minBackoffNanos);
+    if (leaderPercent > MAX_SPREAD_PERCENT || nowNanos < attemptDeadlineNanos) {
+      attemptDeadlineNanos = endNanos + SUCCESS_FACTOR * minBackoffNanos;
+    }
   }
 
   boolean isSaturated(long nowNanos) {

@@ -23,7 +23,7 @@ enum LeaderCriterion {
   /** A new leader would neither restart the copy of a replica nor wait for slow syncs. */
   CHEAP_TRANSFER,
   /** The node is not saturated, or the shard belongs to its share. */
-  HEADROOM(TransferMode.CONFIRMED, "this node is saturated"),
+  HEADROOM(TransferMode.PLANNED, "this node is saturated"),
   /** A transfer is being prepared. Its completion keeps the shards of all loops together. */
   PREPARATION_STARTED,
   /** The node is about as healthy as the best one. */

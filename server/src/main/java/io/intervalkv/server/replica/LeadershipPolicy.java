@@ -139,11 +139,7 @@ final class LeadershipPolicy {
 
   private void advanceTransfer(ShardInfo shard, Successor target, long nowNanos) {
     LeaderCriterion criterion = target.criterion();
-    // A leader that should not lead anyway asks for no proof that its successor reaches the target.
-    TransferMode mode =
-        criterion == LeaderCriterion.MOVE_TARGET_REACHED && search.hasLowerRank(target.memberId())
-            ? TransferMode.PREPARED
-            : criterion.getMode();
+    TransferMode mode = selectMode(target, nowNanos);
     // One slow sync of the target must not restart the preparation of a node that is stopping.
     int targetId =
         criterion == LeaderCriterion.RUNNING
@@ -174,6 +170,23 @@ final class LeadershipPolicy {
         loopHealth.isDraining() ? 0 : TimeUnit.NANOSECONDS.toMicros(loopHealth.getDelayNanos()),
         healthMonitor.getLocalHealth(),
         peer.getNodeHealth());
+  }
+
+  private TransferMode selectMode(Successor target, long nowNanos) {
+    Peer peer = peers.getPeer(target.memberId());
+    return switch (target.criterion()) {
+      // A leader that should not lead anyway asks for no proof that its successor reaches the
+      // target.
+      case MOVE_TARGET_REACHED ->
+          search.hasLowerRank(target.memberId()) ? TransferMode.PREPARED : TransferMode.PLANNED;
+      case HEADROOM ->
+          loopHealth.getLoad().isOverloaded(nowNanos)
+                  && peer.getNodeHealth().isWarm()
+                  && !peer.getDetector().isLate()
+              ? TransferMode.UNPREPARED
+              : TransferMode.PLANNED;
+      default -> target.criterion().getMode();
+    };
   }
 
   /** See {@link PeerFrame.TransferAck#isReady}. */

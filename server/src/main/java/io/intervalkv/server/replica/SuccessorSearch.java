@@ -38,6 +38,9 @@ final class SuccessorSearch {
       int preparedId,
       int failedId) {}
 
+  /** A leader with this many times the delay of a follower ignores its repeated failures. */
+  private static final double PROBATION_DELAY_RATIO = 1.5;
+
   private final ReplicaEnvironment environment;
   private final RaftReplica raft;
   private final MemberPeers peers;
@@ -160,7 +163,7 @@ final class SuccessorSearch {
         situation.isPortBlocked ? peer.hasPortProbeFailed() || !isUpToDate : peer.isPortBlocked());
     // The target of a move would yield to the source, which is about to leave.
     boolean isEligible =
-        (peer.getProbation().hasEnded(nowNanos) || isCapacityRequired(peer))
+        hasProbationEnded(peer, nowNanos)
             && situation.shard.replicas().contains(memberId)
             && situation.shard.replicas().contains(raft.getMemberId());
     candidate.setFailed(LeaderCriterion.PROBATION_ENDED, !isEligible && !isMuchFaster);
@@ -170,15 +173,20 @@ final class SuccessorSearch {
     return candidate;
   }
 
-  /**
-   * An overload makes each leader in turn miss its heartbeats. Their probations must not leave the
-   * whole load to the last one.
-   */
-  private boolean isCapacityRequired(Peer peer) {
-    return environment.getPeerMonitor().getHealthMonitor().getLocalHealth().isSaturated()
-        && peer.getNodeHealth().isSaturated()
-        && !peer.getDetector().isLate()
-        && loopHealth.isComparable(peer.getPeakDelayNanos());
+  private boolean hasProbationEnded(Peer peer, long nowNanos) {
+    if (!loopHealth.isComparable(peer.getPeakDelayNanos())) {
+      return false;
+    }
+    NodeHealth local = environment.getPeerMonitor().getHealthMonitor().getLocalHealth();
+    NodeHealth remote = peer.getNodeHealth();
+    // An overload makes each leader in turn miss its heartbeats, and must not end with only one.
+    if (local.isSaturated() && remote.isSaturated() && !peer.getDetector().isLate()) {
+      return true;
+    }
+    // Hosts take turns in stalling, so a long probation could exclude the only healthy one.
+    return local.getDelayMicros() > PROBATION_DELAY_RATIO * remote.getExpectedDelayMicros()
+        ? peer.getProbation().hasMinimumEnded(nowNanos)
+        : peer.getProbation().hasEnded(nowNanos);
   }
 
   /**

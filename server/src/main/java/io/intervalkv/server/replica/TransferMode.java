@@ -4,8 +4,11 @@ package io.intervalkv.server.replica;
 enum TransferMode {
   /** Nothing. The transfer needs no write to the source's disk. */
   IMMEDIATE,
-  /** The target has answered that it is ready to lead. */
-  CONFIRMED,
+  /**
+   * Nothing, and the source votes for the target in advance. An answer of the target would wait in
+   * the queue of a saturated source, whose followers would then depose it first.
+   */
+  UNPREPARED,
   /** The target has loaded the keys in use, and has answered. */
   PREPARED,
   /** The target has loaded the keys in use, and has answered that it is ready to lead. */

@@ -29,8 +29,9 @@ final class LeaderGroups {
             .filter(route -> route.findReplicaOnNode(sourceNodeId) != null)
             .filter(route -> route.findReplicaOnNode(targetNodeId) != null)
             .toList();
-    if (sourceNodeId != targetNodeId && group.stream()
-        .allMatch(route -> Endpoints.getNodeId(route.getLeaderEndpoint()) == sourceNodeId)) {
+    if (sourceNodeId != targetNodeId
+        && group.stream()
+            .allMatch(route -> Endpoints.getNodeId(route.getLeaderEndpoint()) == sourceNodeId)) {
       group.forEach(route -> route.presumeLeaderOnNode(targetNodeId, nowNanos));
     }
   }
