@@ -12,10 +12,8 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.transport.routing.MemberLocator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberLocatorTest {
   private final SimulatedCluster cluster =
@@ -40,9 +38,6 @@ class MemberLocatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An idle proxy reloads its map only every 45 s",
-      withExceptions = CompletionException.class)
   void findsANodeAfterAllKnownOnesHaveLeftBetweenTwoReloads() {
     MemberLocator idleLocator = createLocator();
     idleLocator.scheduleReloads();

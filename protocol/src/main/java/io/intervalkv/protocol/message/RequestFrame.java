@@ -30,6 +30,12 @@ public record RequestFrame(
   public static final int ADMITTED = 0;
 
   /**
+   * The id of a {@link Request.GetClusterMap} that the node answers again whenever a node joins,
+   * until the connection closes.
+   */
+  public static final long MEMBER_WATCH_ID = Long.MAX_VALUE - 1;
+
+  /**
    * The fields that few requests set. All other frames share one instance.
    *
    * @param unreachableEndpoint {@link Endpoints#NONE}, or an endpoint that the sender cannot reach.

@@ -146,6 +146,7 @@ final class NodeLoop implements Acceptor {
     latestMap = map;
     if (runtime != null) {
       runtime.updateMap(map);
+      dispatcher.handleMapChange();
     }
   }
 

@@ -171,6 +171,12 @@ final class ClientConnection implements ConnectionListener {
     sendReply(requestId, reply);
   }
 
+  /** Answers a request with {@link RequestFrame#MEMBER_WATCH_ID} once more. */
+  void sendMemberUpdate(Reply reply) {
+    pendingReplyCount++;
+    sendReply(RequestFrame.MEMBER_WATCH_ID, reply);
+  }
+
   private void sendReply(long requestId, Encodable reply) {
     pendingReplyCount--;
     if (isClosed) {
@@ -196,7 +202,7 @@ final class ClientConnection implements ConnectionListener {
   public void handleClose(String reason, boolean isRefused) {
     if (!isClosed) {
       isClosed = true;
-      dispatcher.reportConnectionClosed(connectionId);
+      dispatcher.reportConnectionClosed(this);
     }
   }
 

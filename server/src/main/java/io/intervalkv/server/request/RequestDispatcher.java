@@ -1,5 +1,7 @@
 package io.intervalkv.server.request;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.Encodable;
@@ -86,6 +88,7 @@ public final class RequestDispatcher {
   final LargeTransfers transfers;
   final BlockedRequests blockedRequests;
   final RequestTimer timer;
+  private final Map<ClientConnection, Integer> lastNodeIdsByWatcher = new LinkedHashMap<>();
   private @Nullable Host host;
   private long lastConnectionId;
   private int unansweredCount;
@@ -162,9 +165,12 @@ public final class RequestDispatcher {
         request.sendReply(NOT_ADMITTED);
       }
       case Request.GetClusterMap _ when host.isForming() -> request.sendReply(NOT_STARTED);
-      case Request.GetClusterMap _ ->
-          request.sendReply(
-              new Reply.MapReply(host.getClusterMap(), host.getMinPreferredVersion()));
+      case Request.GetClusterMap _ -> {
+        if (frame.requestId() == RequestFrame.MEMBER_WATCH_ID) {
+          lastNodeIdsByWatcher.put(connection, getLastNodeId());
+        }
+        request.sendReply(createMapReply(host));
+      }
       case Request.GetStatus _ -> sendStatus(host, connection, request);
       case Request.ConfirmDisk confirmation -> {
         host.confirmNodeDisk(confirmation.isDataLossAccepted());
@@ -183,6 +189,22 @@ public final class RequestDispatcher {
     if (isQueueGrowing || threshold > 0) {
       runningHost.reportQueueGrowth();
     }
+  }
+
+  private static Reply createMapReply(Host host) {
+    return new Reply.MapReply(host.getClusterMap(), host.getMinPreferredVersion());
+  }
+
+  /** Sends the host's map to the watchers whose last one lacked a node. */
+  public void handleMapChange() {
+    int lastNodeId = getLastNodeId();
+    lastNodeIdsByWatcher.replaceAll(
+        (watcher, sentNodeId) -> {
+          if (lastNodeId > sentNodeId) {
+            watcher.sendMemberUpdate(createMapReply(Objects.requireNonNull(host)));
+          }
+          return lastNodeId;
+        });
   }
 
   private int countRunningRequests() {
@@ -280,10 +302,12 @@ public final class RequestDispatcher {
     }
   }
 
-  void reportConnectionClosed(long connectionId) {
+  void reportConnectionClosed(ClientConnection connection) {
+    long connectionId = connection.getConnectionId();
     // Deferred, because a leader's own reply can close the connection.
     loop.execute(
         () -> {
+          lastNodeIdsByWatcher.remove(connection);
           transfers.discardRequests(connectionId);
           if (host != null) {
             host.getReplicas().forEach(replica -> replica.handleConnectionClosed(connectionId));

@@ -35,13 +35,14 @@ final class ClusterMapRefresher {
   private static final long SEARCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MIN_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long MIN_IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final EventLoop loop;
   private final Connector connector;
   private final ShardRouter router;
   private final List<NodeAddress> seeds;
   private final int sourceEndpoint;
+  private final MemberWatch watch;
   private final List<Runnable> fetchCallbacks = new ArrayList<>();
 
   /** The channel that has last reported an epoch above the router's, and that epoch. */
@@ -67,6 +68,7 @@ final class ClusterMapRefresher {
     this.router = router;
     this.seeds = List.copyOf(seeds);
     this.sourceEndpoint = sourceEndpoint;
+    this.watch = new MemberWatch(loop, connector, seeds, router::getClusterMap, router::updateClusterMap);
   }
 
   /**
@@ -137,13 +139,11 @@ final class ClusterMapRefresher {
       searchIntervalNanos = MIN_SEARCH_INTERVAL_NANOS;
     }
     ClusterMap map = router.getClusterMap();
-    Set<NodeAddress> addresses = new LinkedHashSet<>(seeds);
-    map.getNodes().forEach(node -> addresses.add(node.address()));
     search =
         new ClusterMapLoader(
             loop,
             connector,
-            List.copyOf(addresses),
+            MemberWatch.listAddresses(seeds, map),
             new Handshake(
                 Handshake.Purpose.REQUESTS, map.getClusterId(), sourceEndpoint, Endpoints.NONE),
             map.getClusterId(),
@@ -167,21 +167,21 @@ final class ClusterMapRefresher {
     searchIntervalNanos = Math.min(2 * searchIntervalNanos, MAX_SEARCH_INTERVAL_NANOS);
   }
 
-  /** Without these searches, an idle client could miss the replacement of every node it knows. */
+  /** Starts the {@link MemberWatch} of a client once it has been idle. */
   void scheduleIdleSearch() {
     hasRecentReply = false;
-    loop.schedule(
-        loop.getRandom().nextLong(MIN_IDLE_INTERVAL_NANOS, 2 * MIN_IDLE_INTERVAL_NANOS),
-        () -> {
-          if (!hasRecentReply) {
-            searchMapIfDue();
-          }
-          scheduleIdleSearch();
-        });
+    loop.schedule(IDLE_NANOS, () -> {
+      if (hasRecentReply) {
+        scheduleIdleSearch();
+      } else {
+        watch.startWatch();
+      }
+    });
   }
 
   void close() {
     source = null;
+    watch.close();
     finishFetch();
     finishSearch();
   }

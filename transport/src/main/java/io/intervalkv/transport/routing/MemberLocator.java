@@ -17,13 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the addresses of a cluster's nodes for one loop of a proxy. The proxy decodes no reply, so
- * it reloads its map when a session names an unknown node or none, after a failure, and
- * periodically.
+ * it reloads its map when a session names an unknown node or none, and after a failure.
  */
 public final class MemberLocator {
   private static final long SEARCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long MIN_RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_RELOAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(45);
 
   /** Receives exactly one result, possibly during the call. */
   public interface AddressHandler {
@@ -64,16 +62,14 @@ public final class MemberLocator {
     return Objects.requireNonNull(latestMap.get());
   }
 
-  /**
-   * Without these reloads, an idle proxy could miss the replacement of every node that it knows.
-   */
+  /** Keeps the map current while no session is active, through a {@link MemberWatch}. */
   public void scheduleReloads() {
-    loop.schedule(
-        MAX_RELOAD_INTERVAL_NANOS,
-        () -> {
-          reloadMapIfDue();
-          scheduleReloads();
-        });
+    new MemberWatch(loop, connector, seeds, this::getMap, this::adoptMap).startWatch();
+  }
+
+  private ClusterMap adoptMap(ClusterMap newMap) {
+    return latestMap.updateAndGet(
+        oldMap -> newMap.getEpoch() > oldMap.getEpoch() ? newMap : oldMap);
   }
 
   /** For {@link Endpoints#NONE}, finds a node that has just answered. */
@@ -98,13 +94,11 @@ public final class MemberLocator {
     if (searchTimeout != null) {
       return;
     }
-    Set<NodeAddress> addresses = new LinkedHashSet<>(seeds);
-    getMap().getNodes().forEach(node -> addresses.add(node.address()));
     ClusterMapLoader search =
         new ClusterMapLoader(
             loop,
             connector,
-            List.copyOf(addresses),
+            MemberWatch.listAddresses(seeds, getMap()),
             new Handshake(
                 Handshake.Purpose.REQUESTS, getClusterId(), Endpoints.NONE, Endpoints.NONE),
             getClusterId(),
@@ -121,8 +115,7 @@ public final class MemberLocator {
   }
 
   private void handleMap(NodeAddress sender, ClusterMap newMap) {
-    ClusterMap map =
-        latestMap.updateAndGet(oldMap -> newMap.getEpoch() > oldMap.getEpoch() ? newMap : oldMap);
+    ClusterMap map = adoptMap(newMap);
     for (Lookup lookup : finishSearch()) {
       if (lookup.nodeId() == Endpoints.getNodeId(Endpoints.NONE)) {
         lookup.handler().handleAddress(sender);
