@@ -44,3 +44,10 @@ In seed 1405357 on `dfd8cb6`, a client's replies announced a later map for 0.9 s
 it knew was lost. It never found the two nodes that had joined. A shorter delay would only make that rarer, and no delay would make every session
 fetch every epoch of a rebalancing. Replies now also carry the highest node id, so a join, which is rare, is fetched at once. A client that receives
 no reply between a join and the loss of all earlier nodes still depends on its connect string.
+
+## An idle client and a quick replacement
+
+That remaining case was an expected failure of `MemberLocatorTest`: a node joins, and all others die before the next search. A shorter interval only narrows the window, and
+2,000 sessions would fetch a map of 90 nodes each time. Now the periodic request leaves its connection open, and the node answers it again after each join (`MemberWatch`).
+A proxy always watches, and a session from its first 5 s without a reply. The traffic is as before, plus one map per watcher and join. A watcher whose node hangs silently
+misses joins until it moves on, after 30 to 60 s.

@@ -88,3 +88,20 @@ In one quieter pair it was 743 against 1,157 µs. `b515e2a` was not measured.
 
 A CPU profile of one node of `b4bba61` at 45,000/s is flat, and no method has 4%. The loops take 72%: 23 for the leaders' requests, 15 for applying
 entries and 13 in system calls. Log threads take 8%, state writers 4.5% and the compiler 4%.
+
+## Aligned passes, and one buffer per socket
+
+Each socket of the proxy began its own pass of up to 3 ms. A phase needs its last node, so with 7 nodes it waited 7/8 of a pass, by arithmetic. All sockets and loops now end a pass at the
+same multiples of its length, which makes that 1/2. The pass could therefore grow to 4 ms: 30 leading nodes get 7,500 writes a second instead of 10,000, for 2 ms of waiting instead
+of 2.6. The design documents show a machine's latency rising above 17,000 packets a second. The timer used to write before the input of its own iteration was forwarded.
+
+A frame went into a buffer of its connection, and from there into the socket's. With one frame per connection and iteration, the proxy's profile had 9% in flushing connections and 6% in
+queueing. Small frames are now encoded into one buffer per socket and loop (`ChunkBatch`), and received frames are decoded without a copy. The kernel's share of the proxy's profile rose
+from 58 to 62%; the times of those two runs are not comparable.
+
+Rejected on paper: a proxy that routes for its sessions over shared streams. It would save about 8 cache misses per frame, but needs a second flow control and a message for a session's death.
+
+## Slow links
+
+A request on a slow link was repeated on its connection, searched for on other replicas, and lost its reply when the connection was replaced after 5 s of silence. The progress of a
+large frame now counts as a sign of life. Bytes in the kernel's buffers or in a proxy show no progress, so a replaced connection also stays open until its requests expire.

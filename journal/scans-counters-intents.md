@@ -66,3 +66,9 @@ The cost is still linear in the count of transactions that scan one partition at
 
 After a write elsewhere in the partition, the validation searched the store for the next version in the range, and stepped over every retained version of
 every row. It now visits the newest entry of each key, and seeks once in the history of a key that is newer than the scan.
+
+## A transaction that pops a queue
+
+Each scan requested its limit plus the transaction's deletes from the start of the range, so 500 pops of rows of 1 KB read 129 MB (a figure of the reproduction). A scan now starts
+after the rows that an earlier scan of the attempt has returned and that the attempt has overwritten since. That scan still validates the skipped part, so no phantom is missed.
+Sending the deleted keys to the shard would also cover deletes that no scan has returned, but the requests would then grow quadratically.

@@ -31,7 +31,7 @@ public final class ProxyCommand implements Callable<Integer> {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Event loop count. Default: one per 2 cores, and at most 8.")
+      description = "Event loop count. Default: one per 3 cores, and at most 8.")
   int loopCount = ProxySettings.getDefaultLoopCount();
 
   @Override

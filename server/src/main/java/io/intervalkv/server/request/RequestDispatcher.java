@@ -1,7 +1,5 @@
 package io.intervalkv.server.request;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.Encodable;
@@ -17,6 +15,8 @@ import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -22,6 +22,6 @@ public record ProxySettings(
   }
 
   public static int getDefaultLoopCount() {
-    return Math.max(1, Math.min(Runtime.getRuntime().availableProcessors() / 3, 8));
+    return Math.max(1, Math.min((Runtime.getRuntime().availableProcessors() + 1) / 3, 8));
   }
 }

@@ -9,9 +9,7 @@ import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +66,8 @@ final class ClusterMapRefresher {
     this.router = router;
     this.seeds = List.copyOf(seeds);
     this.sourceEndpoint = sourceEndpoint;
-    this.watch = new MemberWatch(loop, connector, seeds, router::getClusterMap, router::updateClusterMap);
+    this.watch =
+        new MemberWatch(loop, connector, seeds, router::getClusterMap, router::updateClusterMap);
   }
 
   /**
@@ -170,13 +169,15 @@ final class ClusterMapRefresher {
   /** Starts the {@link MemberWatch} of a client once it has been idle. */
   void scheduleIdleSearch() {
     hasRecentReply = false;
-    loop.schedule(IDLE_NANOS, () -> {
-      if (hasRecentReply) {
-        scheduleIdleSearch();
-      } else {
-        watch.startWatch();
-      }
-    });
+    loop.schedule(
+        IDLE_NANOS,
+        () -> {
+          if (hasRecentReply) {
+            scheduleIdleSearch();
+          } else {
+            watch.startWatch();
+          }
+        });
   }
 
   void close() {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one connection, on which a node sends its map whenever a node joins. An idle client gets no
- * reply that would reveal a new node, and could otherwise miss the replacement of all that it knows.
+ * reply that would reveal a new node, and could otherwise miss the replacement of all that it
+ * knows.
  */
 final class MemberWatch implements RequestChannel.Listener {
   private static final RequestFrame WATCH_REQUEST =
