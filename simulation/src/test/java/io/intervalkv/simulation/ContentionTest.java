@@ -84,6 +84,22 @@ class ContentionTest {
     assertThat(results.attemptCount - committedCount).isLessThan(committedCount * 2 / 100);
   }
 
+  /** The client's round trip exceeds the lease that the leader would choose. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void letsTransactionsOfASlowClientTakeTurns(boolean isForUpdate) {
+    hasHints = isForUpdate;
+    client.getMachine().setNetworkDelayNanos(TimeUnit.MILLISECONDS.toNanos(25));
+    for (int round = 0; round < 6; round++) {
+      Results results = startClosedLoad(2, 1);
+      cluster.waitUntil("all results", () -> runningCount == 0);
+      // The first rounds teach the session its latency, and which reads it follows with writes.
+      if (round >= 2) {
+        assertThat(results.attemptCount).isEqualTo(2);
+      }
+    }
+  }
+
   @Test
   void finishesConcurrentLongTransactionsThatReadContendedKeys() {
     scheduleLoad(300, () -> new Accesses(drawKeys(1, 100), List.of()));

@@ -17,7 +17,8 @@ import java.util.concurrent.TimeUnit;
  * @param maxWaitMicros how long the request may queue for one key
  * @param queueDelayMicros the request queues as if its transaction had started this much later
  * @param plainKeyCount how many of the last claimed keys the attempt is not known to write. See
- *     {@link #getType}.
+ *     #getType}.
+ * @param minLeaseMicros the lease that the latency of the client needs. The leader bounds it.
  */
 public record IntentClaim(
     long ownerId,
@@ -27,7 +28,8 @@ public record IntentClaim(
     boolean isLongWait,
     int maxWaitMicros,
     int queueDelayMicros,
-    int plainKeyCount)
+    int plainKeyCount,
+    int minLeaseMicros)
     implements Encodable {
   /**
    * A request that reads nothing gets an empty reply, and keeps its intents. Its client then reads
@@ -56,6 +58,28 @@ public record IntentClaim(
 
   /** How often a client sends {@link Request.UpdateIntents} for renewed intents. */
   public static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Creates a claim whose lease depends only on the leader's latency. */
+  public IntentClaim(
+      long ownerId,
+      long startMicros,
+      boolean isRenewed,
+      ReadMode readMode,
+      boolean isLongWait,
+      int maxWaitMicros,
+      int queueDelayMicros,
+      int plainKeyCount) {
+    this(
+        ownerId,
+        startMicros,
+        isRenewed,
+        readMode,
+        isLongWait,
+        maxWaitMicros,
+        queueDelayMicros,
+        plainKeyCount,
+        0);
+  }
 
   /** Creates a claim whose keys are all {@link Type#EXCLUSIVE}. */
   public IntentClaim(
@@ -87,6 +111,7 @@ public record IntentClaim(
     writer.writeVarLong(maxWaitMicros);
     writer.writeVarLong(queueDelayMicros);
     writer.writeVarLong(plainKeyCount);
+    writer.writeVarLong(minLeaseMicros);
   }
 
   public static IntentClaim decode(BinaryReader reader) {
@@ -96,6 +121,7 @@ public record IntentClaim(
         reader.readBoolean(),
         reader.readEnum(READ_MODES),
         reader.readBoolean(),
+        reader.readVarInt(),
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readVarInt());

@@ -269,7 +269,8 @@ public final class IntentSet {
         isLongWait,
         Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)),
         Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(queueDelayNanos)),
-        plainKeyCount);
+        plainKeyCount,
+        computeLeaseMicros());
   }
 
   /**
@@ -286,7 +287,14 @@ public final class IntentSet {
         /* isLongWait= */ false,
         /* maxWaitMicros= */ 0,
         /* queueDelayMicros= */ 0,
-        keyCount);
+        keyCount,
+        computeLeaseMicros());
+  }
+
+  /** A leader sees the mean latency of all clients, which says nothing about a slow one. */
+  private int computeLeaseMicros() {
+    long leaseNanos = SHORT_WAIT_REQUEST_COUNT * session.getRouter().getMeanLatencyNanos();
+    return (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMicros(leaseNanos));
   }
 
   private void addShard(int shardId) {

@@ -177,7 +177,11 @@ final class IntentTable {
     }
     owner.connectionId = responder.getConnectionId();
     owner.isRenewed |= claim.isRenewed();
-    owner.setDurationNanos(owner.isRenewed ? RENEWED_LEASE_NANOS : getBaseLeaseNanos());
+    long requestedNanos = TimeUnit.MICROSECONDS.toNanos(claim.minLeaseMicros());
+    owner.setDurationNanos(
+        owner.isRenewed
+            ? RENEWED_LEASE_NANOS
+            : Math.clamp(requestedNanos, getBaseLeaseNanos(), MAX_LEASE_NANOS));
     scheduleSweep();
     return owner;
   }
