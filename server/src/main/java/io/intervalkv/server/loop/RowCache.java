@@ -1,5 +1,6 @@
 package io.intervalkv.server.loop;
 
+import java.util.Objects;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.TaggedValues;
@@ -69,7 +70,14 @@ public final class RowCache {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
+  /**
+   * Indexed by the low bits of a slab's sequence number. The length and {@code 1 << slabBits} are
+   * powers of two, so that finding the bytes of a position needs no division.
+   */
   private final byte[] @Nullable [] slabs;
+
+  private final int slabCount;
+  private final int slabBits;
   private final int slabBytes;
   private final long ringBytes;
   private final long[] slots;
@@ -95,8 +103,10 @@ public final class RowCache {
     slabBytes =
         Math.clamp(entryBytes / MIN_SLAB_COUNT, ALIGNMENT_BYTES, MAX_SLAB_BYTES - 64)
             & -ALIGNMENT_BYTES;
-    slabs = new byte[Math.clamp(entryBytes / slabBytes, MIN_SLAB_COUNT, Integer.MAX_VALUE)][];
-    ringBytes = (long) slabs.length * slabBytes;
+    slabBits = Integer.SIZE - Integer.numberOfLeadingZeros(slabBytes - 1);
+    slabCount = Math.clamp(entryBytes / slabBytes, MIN_SLAB_COUNT, Integer.MAX_VALUE / 4);
+    slabs = new byte[2 * Integer.highestOneBit(slabCount)][];
+    ringBytes = (long) slabCount << slabBits;
     clearEntries();
   }
 
@@ -110,7 +120,7 @@ public final class RowCache {
   }
 
   public long getCapacityBytes() {
-    return ringBytes;
+    return (long) slabCount * slabBytes;
   }
 
   /**
@@ -378,22 +388,32 @@ public final class RowCache {
 
   /** Adds what {@link #loadRow} will probably read after the bucket to {@code loader}. */
   public void collectHeader(long ownerId, Key key, MemoryLoader loader) {
+    collectProbableBytes(ownerId, key, VERSION_OFFSET, estimateValueOffset(key), loader);
+  }
+
+  /** Like {@link #collectHeader}, for the whole entry that a row of {@code valueLength} replaces. */
+  public void collectReplacedEntry(long ownerId, Key key, int valueLength, MemoryLoader loader) {
+    collectProbableBytes(ownerId, key, 0, estimateValueOffset(key) + valueLength, loader);
+  }
+
+  private void collectProbableBytes(
+      long ownerId, Key key, int startOffset, int endOffset, MemoryLoader loader) {
     long hash = computeHash(ownerId, key);
     int bucketStart = getBucketStart(hash);
     for (int slot = bucketStart; slot < bucketStart + BUCKET_SLOT_COUNT; slot++) {
       if (isCandidate(slot, hash)) {
-        collectBytes(
-            getPosition(slot) + VERSION_OFFSET, estimateValueOffset(key) - VERSION_OFFSET, loader);
+        collectBytes(getPosition(slot) + startOffset, endOffset - startOffset, loader);
         return;
       }
     }
   }
 
   /** Adds the entry of {@code row}, with its value, to {@code loader}. */
-  public void collectEntry(CachedRow row, MemoryLoader loader) {
+  public void collectEntry(CachedRow row, boolean includesOlderVersions, MemoryLoader loader) {
     if (hasEntry(row)) {
-      collectBytes(
-          row.entryPosition, estimateValueOffset(row.getKey()) + row.getValueLength(), loader);
+      int startOffset = includesOlderVersions ? 0 : VERSION_OFFSET;
+      int endOffset = estimateValueOffset(row.getKey()) + row.getValueLength();
+      collectBytes(row.entryPosition + startOffset, endOffset - startOffset, loader);
     }
   }
 
@@ -458,10 +478,16 @@ public final class RowCache {
   }
 
   private long allocateEntry(int entryBytes) {
-    int remainingBytes = slabBytes - getOffset(appendPosition);
-    long position = entryBytes > remainingBytes ? appendPosition + remainingBytes : appendPosition;
+    long position = appendPosition;
+    if (entryBytes > slabBytes - getOffset(position)) {
+      position += (1L << slabBits) - getOffset(position);
+    }
     if (getOffset(position) == 0) {
-      minValidPosition = Math.max(minValidPosition, position + slabBytes - ringBytes);
+      minValidPosition = Math.max(minValidPosition, position + (1L << slabBits) - ringBytes);
+      int oldestIndex = getSlabIndex(position - ringBytes);
+      byte[] slab = slabs[oldestIndex];
+      slabs[oldestIndex] = null;
+      slabs[getSlabIndex(position)] = slab == null ? new byte[slabBytes] : slab;
     }
     appendPosition = position + ((entryBytes + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES);
     return position;
@@ -469,6 +495,7 @@ public final class RowCache {
 
   private void clearEntries() {
     Arrays.fill(slots, 0);
+    Arrays.fill(slabs, null);
     // Not 0, which is the position in an empty slot.
     appendPosition = ringBytes;
     minValidPosition = ringBytes;
@@ -483,7 +510,7 @@ public final class RowCache {
   }
 
   private int getOffset(long position) {
-    return (int) (position % slabBytes);
+    return (int) position & ((1 << slabBits) - 1);
   }
 
   private int getValueOffset(long position) {
@@ -499,12 +526,10 @@ public final class RowCache {
   }
 
   private byte[] getSlab(long position) {
-    int index = (int) (position / slabBytes % slabs.length);
-    byte[] slab = slabs[index];
-    if (slab == null) {
-      slab = new byte[slabBytes];
-      slabs[index] = slab;
-    }
-    return slab;
+    return Objects.requireNonNull(slabs[getSlabIndex(position)]);
+  }
+
+  private int getSlabIndex(long position) {
+    return (int) (position >>> slabBits) & (slabs.length - 1);
   }
 }

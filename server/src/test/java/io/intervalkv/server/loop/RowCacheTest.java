@@ -39,7 +39,7 @@ class RowCacheTest {
       cache.prefetchBucket(ownerId, key);
       cache.collectHeader(ownerId, key, loader);
       cache.loadRow(ownerId, actual);
-      cache.collectEntry(actual, loader);
+      cache.collectEntry(actual, true, loader);
       if (actual.isLoaded()) {
         hitCount++;
         assertThat(cache.retainValue(actual))

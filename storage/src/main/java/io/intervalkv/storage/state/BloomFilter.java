@@ -46,6 +46,12 @@ final class BloomFilter {
     }
   }
 
+  /** Loads the word that {@link #addHash} changes into the CPU cache. */
+  void prefetchWord(int hash, ArrayPrefetcher prefetcher) {
+    long[] words = layers[layers.length - 1];
+    prefetcher.loadElement(words, computeIndex(hash, words));
+  }
+
   boolean mayContainHash(int hash) {
     long mask = computeMask(hash);
     boolean isFound = false;

@@ -121,6 +121,9 @@ final class EntryMutations {
 
   void addRowsToFilter(KeyFilter filter) {
     for (int offset = 0; offset < rowEndOffset; offset += ROW_FIELD_COUNT) {
+      filter.prefetchRow((int) rowFields[offset + KEY_HASH]);
+    }
+    for (int offset = 0; offset < rowEndOffset; offset += ROW_FIELD_COUNT) {
       filter.addRow(
           (int) rowFields[offset + KEY_HASH],
           getFirst(rowFields[offset + VALUE_LENGTH_AND_HASH]) == StoredRow.ABSENT);

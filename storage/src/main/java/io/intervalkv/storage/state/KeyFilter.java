@@ -33,6 +33,7 @@ final class KeyFilter {
 
   private final StateStore store;
   private final HashRange hashRange;
+  private final ArrayPrefetcher prefetcher = new ArrayPrefetcher();
 
   /** The result of the last finished build, or null. */
   private @Nullable BloomFilter completeFilter;
@@ -59,6 +60,13 @@ final class KeyFilter {
   /** Returns false only if no applied entry has left a row or a tombstone of {@code key}. */
   boolean mayContainKey(Key key) {
     return completeFilter == null || completeFilter.mayContainHash(key.hashCode());
+  }
+
+  /** Prepares {@link #addRow}, so that the cache misses of several rows overlap. */
+  void prefetchRow(int keyHash) {
+    if (completeFilter != null) {
+      completeFilter.prefetchWord(keyHash, prefetcher);
+    }
   }
 
   /** Must receive each applied row. {@code keyHash} is the {@link Key#hashCode} of its key. */

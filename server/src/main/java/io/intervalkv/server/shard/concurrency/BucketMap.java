@@ -44,6 +44,9 @@ public final class BucketMap<K, V> {
   private final Map<K, V> overflow = new LinkedHashMap<>();
   private int size;
 
+  /** Spares a lookup the cache misses on the overflow structures, which are usually empty. */
+  private int overflowSize;
+
   public boolean isEmpty() {
     return size == 0;
   }
@@ -54,14 +57,14 @@ public final class BucketMap<K, V> {
     if (slot >= 0) {
       return getSlotValue(slot);
     }
-    return overflowCounts[getBucket(hash)] == 0 ? null : overflow.get(key);
+    return overflowSize == 0 || overflowCounts[getBucket(hash)] == 0 ? null : overflow.get(key);
   }
 
   /** Loads the bucket of a key with {@code hashCode} into the CPU cache. */
   public long prefetchBucket(int hashCode) {
     int bucket = getBucket(mixHash(hashCode));
     int firstIndex = 2 * BUCKET_SLOT_COUNT * bucket;
-    return tags[bucket] + overflowCounts[bucket] + (equals(entries[firstIndex]) ? 1 : 0);
+    return tags[bucket] + (equals(entries[firstIndex]) ? 1 : 0);
   }
 
   /**
@@ -92,6 +95,7 @@ public final class BucketMap<K, V> {
     if (matches != 0) {
       setSlot(getFirstSlot(bucket, matches), getTag(hash), key, value);
     } else {
+      overflowSize++;
       overflowCounts[bucket]++;
       overflow.put(key, value);
     }
@@ -104,6 +108,7 @@ public final class BucketMap<K, V> {
     if (slot >= 0) {
       setSlot(slot, EMPTY_TAG, null, null);
     } else if (overflow.remove(key) != null) {
+      overflowSize--;
       overflowCounts[getBucket(hash)]--;
     } else {
       throw new InvariantViolationError("no entry for " + key);

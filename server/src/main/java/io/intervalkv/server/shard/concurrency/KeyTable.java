@@ -1,6 +1,5 @@
 package io.intervalkv.server.shard.concurrency;
 
-import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
@@ -11,17 +10,15 @@ import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The states of the keys that a leader is working on. Any other key has no holder, its latest row
- * is in the store and perhaps in the {@link RowCache}, and its slot covers its read version.
+ * is in the store and perhaps in the {@link RowCache}, and the {@link ReadVersionTable} covers its read version.
  */
 public final class KeyTable {
-  private static final int READ_VERSION_SLOT_COUNT = 4096;
 
   /**
    * Keeps {@code states} pinned, because the store does not have their rows of {@code batch} yet.
@@ -34,7 +31,7 @@ public final class KeyTable {
   private long cacheOwnerId;
   private final BucketMap<Key, KeyState> states = new BucketMap<>();
   private final Deque<UnwrittenRows> unwrittenRows = new ArrayDeque<>();
-  private final long[] readVersions = new long[READ_VERSION_SLOT_COUNT];
+  private final ReadVersionTable readVersions;
 
   /** Keeps the compiler from removing the first loop of {@link #unpinStates}. */
   @SuppressWarnings("UnusedVariable")
@@ -57,25 +54,20 @@ public final class KeyTable {
     this.cache = cache;
     this.maxCachedValueBytes = maxCachedValueBytes;
     this.cacheOwnerId = cacheOwnerId;
-    Arrays.fill(readVersions, initialReadVersion);
+    this.readVersions = new ReadVersionTable(initialReadVersion);
   }
 
   /** Returns for each slot a version that covers all promises, also those to intent owners. */
   public long[] copyReadVersions() {
-    long[] versions = readVersions.clone();
     for (KeyState state : states.listValues(_ -> true)) {
-      int slot = getSlot(state.getKey());
-      versions[slot] = Math.max(versions[slot], state.getReadVersion());
+      readVersions.raiseVersion(state.getKey().hashCode(), state.getReadVersion());
     }
-    return versions;
+    return readVersions.copySlots();
   }
 
   /** Replaces the initial read version with the previous leader's {@link #copyReadVersions}. */
   public void setReadVersions(long[] versions) {
-    if (versions.length != READ_VERSION_SLOT_COUNT) {
-      throw new InvariantViolationError("inherited " + versions.length + " key slots");
-    }
-    System.arraycopy(versions, 0, readVersions, 0, READ_VERSION_SLOT_COUNT);
+    readVersions.setInheritedVersions(versions);
   }
 
   /**
@@ -93,15 +85,11 @@ public final class KeyTable {
     cacheOwnerId = cache.createOwnerId();
   }
 
-  private static int getSlot(Key key) {
-    return key.hashCode() & (READ_VERSION_SLOT_COUNT - 1);
-  }
-
   /** Returns the state of {@code key}, possibly not loaded. It stays until {@link #unpinState}. */
   public KeyState pinState(Key key) {
     KeyState state = states.getValue(key);
     if (state == null) {
-      state = new KeyState(key, readVersions[getSlot(key)]);
+      state = new KeyState(key, readVersions.getVersion(key.hashCode()));
       cache.loadRow(cacheOwnerId, state);
       if (!state.isLoaded() && !store.mayContainKey(key)) {
         state.loadFromStore(StoredRow.NONE);
@@ -129,8 +117,7 @@ public final class KeyTable {
       return;
     }
     states.removeEntry(state.getKey());
-    int slot = getSlot(state.getKey());
-    readVersions[slot] = Math.max(readVersions[slot], state.getReadVersion());
+    readVersions.raiseVersion(state.getKey().hashCode(), state.getReadVersion());
     if (state.needsCaching()) {
       cache.storeRow(cacheOwnerId, state);
     }
@@ -147,23 +134,29 @@ public final class KeyTable {
     }
   }
 
-  /** Loads the table slots that {@link #pinState} uses into the CPU cache. */
-  public long prefetchLookup(Key key) {
-    return prefetchSlots(key) + cache.prefetchBucket(cacheOwnerId, key);
+  /** Loads the slot in which {@link #pinState} finds an existing state into the CPU cache. */
+  public long prefetchStateSlot(Key key) {
+    return states.prefetchBucket(key.hashCode());
+  }
+
+  /** Loads the slots from which {@link #pinState} creates a state into the CPU cache. */
+  public long prefetchRowSlots(Key key) {
+    return readVersions.prefetchBucket(key.hashCode()) + cache.prefetchBucket(cacheOwnerId, key);
   }
 
   /** Loads the table slots that {@link #unpinState} uses into the CPU cache. */
   public long prefetchSlots(Key key) {
-    return readVersions[getSlot(key)] + states.prefetchBucket(key.hashCode());
+    return readVersions.prefetchBucket(key.hashCode()) + states.prefetchBucket(key.hashCode());
   }
 
-  /**
-   * Adds the probable state of {@code key} to {@code keyStates}, or else its row to {@code loader}.
-   */
-  public void collectProbableState(Key key, List<KeyState> keyStates, MemoryLoader loader) {
-    if (!states.collectProbableValue(key.hashCode(), keyStates)) {
-      cache.collectHeader(cacheOwnerId, key, loader);
-    }
+  /** Adds the probable state of {@code key} to {@code keyStates}, and returns whether it has one. */
+  public boolean collectProbableState(Key key, List<KeyState> keyStates) {
+    return states.collectProbableValue(key.hashCode(), keyStates);
+  }
+
+  /** Adds the probable row of a key without a state to {@code loader}. */
+  public void collectProbableRow(Key key, MemoryLoader loader) {
+    cache.collectHeader(cacheOwnerId, key, loader);
   }
 
   /** Returns the cache, which may have the values of loaded states. */

@@ -56,6 +56,7 @@ public final class DataShard implements StateMachine {
   @Override
   public void applyCommand(long index, byte[] payload) {
     stateMachine.applyCommand(index, payload);
+    cache.storeAppliedRows();
     if (leader != null) {
       leader.handleApplied(index);
     }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
@@ -36,15 +37,18 @@ final class Prefetcher {
 
   // From the announced requests.
   private final List<Key> keys = new ArrayList<>();
+  private final List<Key> writtenKeys = new ArrayList<>();
   private final List<AttemptId> ids = new ArrayList<>();
   private final long[] ownerIds = new long[MAX_ELEMENT_COUNT];
   private int ownerCount;
 
   // Empty between calls.
+  private final List<Key> newKeys = new ArrayList<>();
   private final List<ShardAttempt> attempts = new ArrayList<>();
   private final List<PendingWrite> writes = new ArrayList<>();
   private final List<KeyState> states = new ArrayList<>();
-  private final List<KeyState> valueStates = new ArrayList<>();
+  private final List<KeyState> heldStates = new ArrayList<>();
+  private final List<KeyState> writtenStates = new ArrayList<>();
   private final List<IntentLease> leases = new ArrayList<>();
   private final List<Responder> responders = new ArrayList<>();
 
@@ -68,7 +72,11 @@ final class Prefetcher {
       ids.add(prepare.id());
       addOwnerId(prepare.intentOwnerId());
       for (int index = 0; index < prepare.accesses().size() && hasCapacity(keys); index++) {
-        keys.add(prepare.accesses().get(index).key());
+        KeyAccess access = prepare.accesses().get(index);
+        keys.add(access.key());
+        if (access.isWrite()) {
+          writtenKeys.add(access.key());
+        }
       }
     } else if (request instanceof Request.Decide decide && hasCapacity(ids)) {
       ids.add(decide.id());
@@ -89,8 +97,8 @@ final class Prefetcher {
   void prefetchRequests() {
     if (!keys.isEmpty() || !ids.isEmpty()) {
       loadTables();
-      loadAttempts();
       loadStates();
+      loadWrites();
     }
   }
 
@@ -106,7 +114,6 @@ final class Prefetcher {
       if (callbacks.get(index) instanceof PointRead read) {
         responders.add(read.responder);
         states.add(read.getFirstState());
-        valueStates.add(read.getFirstState());
       } else if (callbacks.get(index) instanceof PendingStateReply reply) {
         responders.add(reply.responder());
         loader.addObject(reply.state());
@@ -116,16 +123,28 @@ final class Prefetcher {
     for (int index = 0; index < responders.size(); index++) {
       sum += responders.get(index).prefetchReply();
     }
+    sum += prefetchStates(states);
+    for (int index = 0; index < states.size(); index++) {
+      KeyState state = states.get(index);
+      keyTable.getCache().collectEntry(state, /* includesOlderVersions= */ false, loader);
+      // The intent keeps the state of a claimed key in the table.
+      IntentLease lease = state.getIntentLease();
+      sum += lease == null ? keyTable.prefetchSlots(state.getKey()) : lease.prefetchFields();
+    }
+    loader.loadMemory();
     loader.consumeValue(sum);
     responders.clear();
-    loadStates();
+    states.clear();
   }
 
   /** Loads the slots of the keys and ids, and collects the states and attempts that they have. */
   private void loadTables() {
     long sum = 0;
     for (int index = 0; index < keys.size(); index++) {
-      sum += keyTable.prefetchLookup(keys.get(index)) + ranges.prefetchSlot(keys.get(index));
+      sum += keyTable.prefetchStateSlot(keys.get(index));
+    }
+    for (int index = 0; index < writtenKeys.size(); index++) {
+      sum += ranges.prefetchSlot(writtenKeys.get(index));
     }
     for (int index = 0; index < ids.size(); index++) {
       sum += attemptTable.prefetchSlots(ids.get(index));
@@ -135,73 +154,84 @@ final class Prefetcher {
     }
     loader.consumeValue(sum);
     for (int index = 0; index < keys.size(); index++) {
-      keyTable.collectProbableState(keys.get(index), states, loader);
+      if (!keyTable.collectProbableState(keys.get(index), states)) {
+        newKeys.add(keys.get(index));
+      }
     }
     for (int index = 0; index < ids.size(); index++) {
       attemptTable.collectProbableAttempt(ids.get(index), attempts);
     }
     keys.clear();
+    writtenKeys.clear();
     ids.clear();
     ownerCount = 0;
   }
 
-  /** Loads the attempts, and collects the first key of each, which is usually its only one. */
-  private void loadAttempts() {
+  /**
+   * Loads the collected states and attempts, and the rows of the other keys. Collects the first key
+   * of each attempt, which is usually its only one.
+   */
+  private void loadStates() {
     long sum = 0;
+    for (int index = 0; index < newKeys.size(); index++) {
+      sum += keyTable.prefetchRowSlots(newKeys.get(index));
+    }
+    sum += prefetchStates(states);
     for (int index = 0; index < attempts.size(); index++) {
       sum += attempts.get(index).prefetchVote();
+    }
+    for (int index = 0; index < states.size(); index++) {
+      KeyState state = states.get(index);
+      IntentLease lease = state.getIntentLease();
+      sum += state.getKey().getEncodedLength() + (lease == null ? 0 : lease.prefetchFields());
     }
     for (int index = 0; index < attempts.size(); index++) {
       ShardAttempt attempt = attempts.get(index);
       if (attempt.getHeldStates().length > 0) {
-        states.add(attempt.getHeldStates()[0]);
+        heldStates.add(attempt.getHeldStates()[0]);
         if (!attempt.getAccept().writes().isEmpty()) {
-          valueStates.add(attempt.getHeldStates()[0]);
+          writtenStates.add(attempt.getHeldStates()[0]);
           writes.add(attempt.getAccept().writes().get(0));
         }
       }
     }
+    loader.consumeValue(sum);
+    for (int index = 0; index < newKeys.size(); index++) {
+      keyTable.collectProbableRow(newKeys.get(index), loader);
+    }
+    newKeys.clear();
+    states.clear();
+    attempts.clear();
+  }
+
+  /** Loads what decisions release and install. */
+  private void loadWrites() {
+    long sum = prefetchStates(heldStates);
     for (int index = 0; index < writes.size(); index++) {
       byte[] value = writes.get(index).value();
       sum += value == null ? 0 : value.length;
     }
-    loader.consumeValue(sum);
     for (int index = 0; index < writes.size(); index++) {
+      KeyState state = writtenStates.get(index);
+      sum += ranges.prefetchSlot(state.getKey());
+      keyTable.getCache().collectEntry(state, /* includesOlderVersions= */ true, loader);
       byte[] value = writes.get(index).value();
       if (value != null) {
         loader.addBytes(value, 0, value.length);
       }
     }
-    attempts.clear();
+    loader.loadMemory();
+    loader.consumeValue(sum);
+    heldStates.clear();
+    writtenStates.clear();
     writes.clear();
   }
 
-  /** Loads the collected states with their keys, slots, leases and values. */
-  private void loadStates() {
+  private static long prefetchStates(List<KeyState> keyStates) {
     long sum = 0;
-    for (int index = 0; index < states.size(); index++) {
-      sum += states.get(index).prefetchFields();
+    for (int index = 0; index < keyStates.size(); index++) {
+      sum += keyStates.get(index).prefetchFields();
     }
-    for (int index = 0; index < states.size(); index++) {
-      Key key = states.get(index).getKey();
-      sum += key.getEncodedLength() + keyTable.prefetchSlots(key) + ranges.prefetchSlot(key);
-    }
-    for (int index = 0; index < states.size(); index++) {
-      IntentLease lease = states.get(index).getIntentLease();
-      if (lease != null) {
-        leases.add(lease);
-      }
-    }
-    for (int index = 0; index < valueStates.size(); index++) {
-      keyTable.getCache().collectEntry(valueStates.get(index), loader);
-    }
-    for (int index = 0; index < leases.size(); index++) {
-      sum += leases.get(index).prefetchFields();
-    }
-    loader.loadMemory();
-    loader.consumeValue(sum);
-    states.clear();
-    valueStates.clear();
-    leases.clear();
+    return sum;
   }
 }

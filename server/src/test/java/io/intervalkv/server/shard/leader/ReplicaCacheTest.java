@@ -61,6 +61,7 @@ class ReplicaCacheTest {
     for (int index = 0; index < 200; index++) {
       cache.handleRow(Key.of("other" + index), 1, 2, new byte[8]);
     }
+    cache.storeAppliedRows();
     callbacks.getFirst().accept(List.of(StoredRow.createRow(1, new byte[8])));
 
     assertThat(cache.startTerm().pinState(KEY).isLoaded()).isEqualTo(!isOverwritten);
