@@ -7,6 +7,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 
 - [Who picks the version, and what happens when the picker dies](who-picks-the-version.md)
 - [Reads without leases](reads-without-leases.md)
+- [Read-only participants without a vote](read-only-participants.md)
 - [Order between sessions](real-time-order.md)
 - [One cluster time with measured bounds](cluster-time.md)
 - [Rules for scans, counters and intents](scans-counters-intents.md)

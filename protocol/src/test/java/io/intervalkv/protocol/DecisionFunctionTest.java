@@ -42,6 +42,25 @@ class DecisionFunctionTest {
   }
 
   @Test
+  void commitsWithinTheDeferredReadsWithoutTheirVotes() {
+    DecisionFunction function = new DecisionFunction(3, new DeferredReads(50, 0b010));
+    assertThat(function.addState(0, new Vote(50, Vote.UNBOUNDED, 70))).isNull();
+    assertThat(function.needsDeferredVotes()).isFalse();
+    assertThat(function.addState(2, new Vote(5, 100, 60))).isEqualTo(new Committed(50));
+    assertThat(function.needsDeferredVotes()).isFalse();
+  }
+
+  @Test
+  void needsTheDeferredVotesOnceAllOthersStartAboveTheirReads() {
+    DecisionFunction function = new DecisionFunction(3, new DeferredReads(50, 0b010));
+    assertThat(function.addState(0, new Vote(51, Vote.UNBOUNDED, 70))).isNull();
+    assertThat(function.needsDeferredVotes()).isFalse();
+    assertThat(function.addState(2, new Vote(5, 100, 60))).isNull();
+    assertThat(function.needsDeferredVotes()).isTrue();
+    assertThat(function.addState(1, new Vote(1, 58, 80))).isEqualTo(new Committed(58));
+  }
+
+  @Test
   void adoptsARecordedCommit() {
     assertThat(new DecisionFunction(3).addState(1, new Committed(7))).isEqualTo(new Committed(7));
   }

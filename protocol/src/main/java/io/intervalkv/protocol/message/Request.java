@@ -1,6 +1,7 @@
 package io.intervalkv.protocol.message;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState.Decision;
@@ -115,6 +116,7 @@ public sealed interface Request extends Encodable {
    * @param accesses this shard's keys, each at most once
    * @param intentOwnerId the attempt's {@link IntentClaim#ownerId}, whose intents on this shard end
    *     with the vote, or {@link IntentClaim#NO_OWNER}
+   * @param deferredReads null in the request to a deferred participant itself
    */
   record Prepare(
       AttemptId id,
@@ -127,7 +129,8 @@ public sealed interface Request extends Encodable {
       List<KeyAccess> accesses,
       List<ScanAccess> scans,
       long intentOwnerId,
-      TransactionTag tag)
+      TransactionTag tag,
+      @Nullable DeferredReads deferredReads)
       implements Request {
     public Prepare(
         AttemptId id,
@@ -151,7 +154,8 @@ public sealed interface Request extends Encodable {
           accesses,
           scans,
           intentOwnerId,
-          TransactionTag.NONE);
+          TransactionTag.NONE,
+          null);
     }
 
     @Override
@@ -168,6 +172,7 @@ public sealed interface Request extends Encodable {
       writer.writeList(scans);
       writer.writeLong(intentOwnerId);
       tag.encode(writer);
+      DeferredReads.encode(writer, decisionFunctionVersion, deferredReads);
     }
   }
 

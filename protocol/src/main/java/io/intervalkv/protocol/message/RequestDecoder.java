@@ -1,6 +1,7 @@
 package io.intervalkv.protocol.message;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState;
@@ -29,19 +30,7 @@ final class RequestDecoder {
               reader.readNullable(IntentClaim::decode),
               reader.readVarInt(),
               TransactionTag.decode(reader));
-      case 3 ->
-          new Request.Prepare(
-              AttemptId.decode(reader),
-              reader.readVarInt(),
-              reader.readIntArray(),
-              reader.readNonNegativeLong(),
-              reader.readNonNegativeLong(),
-              reader.readVarInt(),
-              reader.readVarInt(),
-              reader.readList(KeyAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
-              reader.readList(ScanAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
-              reader.readLong(),
-              TransactionTag.decode(reader));
+      case 3 -> decodePrepare(reader);
       case 4 ->
           new Request.Decide(
               AttemptId.decode(reader),
@@ -97,5 +86,23 @@ final class RequestDecoder {
       case 40 -> new Request.ConfirmDisk(reader.readBoolean());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
+  }
+
+  private static Request.Prepare decodePrepare(BinaryReader reader) {
+    AttemptId id = AttemptId.decode(reader);
+    int decisionFunctionVersion = reader.readVarInt();
+    return new Request.Prepare(
+        id,
+        decisionFunctionVersion,
+        reader.readIntArray(),
+        reader.readNonNegativeLong(),
+        reader.readNonNegativeLong(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readList(KeyAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
+        reader.readList(ScanAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
+        reader.readLong(),
+        TransactionTag.decode(reader),
+        DeferredReads.decode(reader, decisionFunctionVersion));
   }
 }

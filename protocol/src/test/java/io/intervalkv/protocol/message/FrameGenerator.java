@@ -3,6 +3,8 @@ package io.intervalkv.protocol.message;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
@@ -37,6 +39,7 @@ public final class FrameGenerator {
   }
 
   public List<RequestFrame> generateRequests() {
+    boolean hasDeferredReads = random.nextBoolean();
     return Stream.of(
             new Request.GetClusterMap(),
             new Request.GetStatus(),
@@ -55,7 +58,7 @@ public final class FrameGenerator {
             new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),
             new Request.Prepare(
                 generateId(),
-                generateInt(),
+                hasDeferredReads ? DecisionFunction.DEFERRING_VERSION : DecisionFunction.VERSION,
                 random.ints(3, 0, 1_000).toArray(),
                 generateLong(),
                 generateLong(),
@@ -64,7 +67,8 @@ public final class FrameGenerator {
                 generateList(this::generateAccess),
                 generateList(() -> new ScanAccess(generateRange(), generateLong(), generateLong())),
                 generateLong(),
-                generateTag()),
+                generateTag(),
+                hasDeferredReads ? new DeferredReads(generateLong(), random.nextLong()) : null),
             new Request.ListUndecided(generateLong()),
             new Request.ReportLowDiskSpace(generateInt(), random.nextBoolean()),
             new Request.Read(

@@ -1,6 +1,5 @@
 package io.intervalkv.server.loop;
 
-import java.util.Objects;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.TaggedValues;
@@ -10,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -391,7 +391,9 @@ public final class RowCache {
     collectProbableBytes(ownerId, key, VERSION_OFFSET, estimateValueOffset(key), loader);
   }
 
-  /** Like {@link #collectHeader}, for the whole entry that a row of {@code valueLength} replaces. */
+  /**
+   * Like {@link #collectHeader}, for the whole entry that a row of {@code valueLength} replaces.
+   */
   public void collectReplacedEntry(long ownerId, Key key, int valueLength, MemoryLoader loader) {
     collectProbableBytes(ownerId, key, 0, estimateValueOffset(key) + valueLength, loader);
   }

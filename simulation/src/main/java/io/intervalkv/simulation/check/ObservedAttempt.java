@@ -1,6 +1,7 @@
 package io.intervalkv.simulation.check;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Aborted;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the frames have revealed about one attempt. Each addition is checked. */
@@ -22,6 +24,7 @@ final class ObservedAttempt {
   private final Map<Integer, Vote> votesByShard = new TreeMap<>();
   private final Set<Key> writtenKeys = new TreeSet<>();
   private int[] participants = {};
+  private @Nullable DeferredReads deferredReads;
   private @Nullable Decision decision;
   private boolean isResolutionPossible;
   private long intentOwnerId;
@@ -35,8 +38,19 @@ final class ObservedAttempt {
     return decision;
   }
 
+  /** Returns the count of the votes that a commit needs at least. */
   int getParticipantCount() {
-    return participants.length;
+    return participants.length - (deferredReads == null ? 0 : deferredReads.getParticipantCount());
+  }
+
+  /** Returns the attempt's use of deferred reads so far, as the name of an event, or null. */
+  @Nullable String describeDeferral() {
+    if (deferredReads == null || !(decision instanceof Committed)) {
+      return null;
+    }
+    return votesByShard.size() > getParticipantCount()
+        ? "commit.with_deferred_votes"
+        : "commit.without_deferred_votes";
   }
 
   long getIntentOwnerId() {
@@ -53,6 +67,9 @@ final class ObservedAttempt {
           "was prepared with participants " + Arrays.toString(prepare.participants()));
     }
     participants = prepare.participants();
+    if (prepare.deferredReads() != null) {
+      deferredReads = prepare.deferredReads();
+    }
     intentOwnerId = prepare.intentOwnerId();
     prepare.accesses().stream()
         .filter(access -> access.isWrite() || access.add() != null)
@@ -87,7 +104,7 @@ final class ObservedAttempt {
     if (decision == null) {
       // A resolver does not send its own vote; all other inputs of a commit travel in frames.
       if (reported instanceof Committed
-          && (participants.length == 0 || votesByShard.size() < participants.length - 1)) {
+          && (participants.length == 0 || votesByShard.size() < getParticipantCount() - 1)) {
         throw createFailure("is " + reported + " according to " + source + " before all votes");
       }
       decision = reported;
@@ -129,9 +146,21 @@ final class ObservedAttempt {
     }
     if (maxLower > minUpper) {
       addDecision(Aborted.UNSPECIFIED, "its votes");
+    } else if (deferredReads != null
+        && maxLower <= deferredReads.validThrough()
+        && hasUndeferredVotes(deferredReads)) {
+      long upper = Math.min(minUpper, deferredReads.validThrough());
+      addDecision(new Committed(Math.clamp(minPreferredVersion, maxLower, upper)), "its votes");
     } else if (votesByShard.size() == participants.length) {
       addDecision(new Committed(Math.clamp(minPreferredVersion, maxLower, minUpper)), "its votes");
     }
+  }
+
+  private boolean hasUndeferredVotes(DeferredReads reads) {
+    return IntStream.range(0, participants.length)
+        .allMatch(
+            index ->
+                reads.containsParticipant(index) || votesByShard.containsKey(participants[index]));
   }
 
   private SimulationFailure createFailure(String problem) {

@@ -91,6 +91,10 @@ public final class ProtocolObserver {
     NavigableMap<Key, NavigableMap<Long, AttemptId>> writersByKey = new TreeMap<>();
     attempts.forEach(
         (id, attempt) -> {
+          String deferral = attempt.describeDeferral();
+          if (deferral != null) {
+            trace.addCount(deferral, 1);
+          }
           if (attempt.getDecision() instanceof Committed committed) {
             for (Key key : attempt.getWrittenKeys()) {
               writersByKey.computeIfAbsent(key, _ -> new TreeMap<>()).put(committed.version(), id);

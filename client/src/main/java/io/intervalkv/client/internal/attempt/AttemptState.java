@@ -143,4 +143,8 @@ public abstract class AttemptState {
     }
     return result;
   }
+
+  public DeferralPolicy getDeferralPolicy() {
+    return context.contention.deferralPolicy();
+  }
 }

@@ -26,10 +26,10 @@ public final class KeyEntry {
 
   // Confined to the event loop.
   public boolean isRequested;
-  @Nullable ReadResult read;
+  public @Nullable ReadResult read;
 
   /** Whether the first read of the key asks for its intent. */
-  boolean isClaimed;
+  public boolean isClaimed;
 
   /** Whether it does so because the attempt is known to write the key. */
   boolean isExclusive;

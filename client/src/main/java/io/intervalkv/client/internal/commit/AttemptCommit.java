@@ -129,6 +129,7 @@ public final class AttemptCommit {
             attempt.getOrCreateId(),
             attempt.context.getOptions().tag(),
             attempt.intents,
+            attempt.getDeferralPolicy(),
             attempt.context.trace,
             deadlineNanos,
             this::confirmResult)

@@ -3,6 +3,7 @@ package io.intervalkv.client.internal.commit;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.internal.attempt.AccessSet;
+import io.intervalkv.client.internal.attempt.DeferralPolicy;
 import io.intervalkv.client.internal.attempt.IntentSet;
 import io.intervalkv.client.internal.attempt.KeyEntry;
 import io.intervalkv.client.internal.attempt.ScanCall;
@@ -11,6 +12,7 @@ import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.client.internal.session.ShardTable;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.TransactionTag;
@@ -52,11 +54,19 @@ final class CommitCoordinator {
   private final TransactionId id;
   private final TransactionTag tag;
   private final IntentSet intents;
+  private final DeferralPolicy policy;
   private final TransactionTrace trace;
   private final long deadlineNanos;
   private final Consumer<CommitResult> resultHandler;
   private int[] shardIds = new int[0];
+  private List<Participant> participants = List.of();
+
+  /** The reads that the attempt could defer, or null. */
+  private @Nullable DeferredReads deferrableReads;
+
+  private long maxUndeferrableLower;
   private @Nullable DecisionFunction function;
+  private @Nullable Runnable secondRound;
   private boolean isQueryingOutcome;
   private boolean isCompleted;
   private Request.@Nullable Decide decideRequest;
@@ -68,6 +78,7 @@ final class CommitCoordinator {
       TransactionId id,
       TransactionTag tag,
       IntentSet intents,
+      DeferralPolicy policy,
       TransactionTrace trace,
       long deadlineNanos,
       Consumer<CommitResult> resultHandler) {
@@ -75,6 +86,7 @@ final class CommitCoordinator {
     this.id = id;
     this.tag = tag;
     this.intents = intents;
+    this.policy = policy;
     this.trace = trace;
     this.deadlineNanos = deadlineNanos;
     this.resultHandler = resultHandler;
@@ -87,32 +99,101 @@ final class CommitCoordinator {
       long startMicros,
       int attemptNumber,
       int priority) {
-    ShardTable<Participant> participants = groupAccesses(accesses, scans);
-    shardIds = participants.copyShardIds();
+    ShardTable<Participant> table = groupAccesses(accesses, scans);
+    shardIds = table.copyShardIds();
+    participants = table.getValues();
+    // A retry may depend on its intents, which a deferred participant releases before any vote.
+    deferrableReads = attemptNumber == 1 ? findDeferrableReads(sessionVersion) : null;
     int sizeBytes = accesses.getSizeBytes();
-    Runnable send =
-        () -> {
-          intents.releaseNonParticipants(shardIds);
-          startNanos = session.getNowNanos();
-          function = new DecisionFunction(shardIds.length);
-          for (Participant participant : participants.getValues()) {
-            participant.sendRequest(
-                new Request.Prepare(
-                    id.attemptId(),
-                    DecisionFunction.VERSION,
-                    shardIds,
-                    sessionVersion,
-                    startMicros,
-                    attemptNumber,
-                    sizeBytes,
-                    participant.accesses,
-                    participant.scans,
-                    intents.getOwnerId(),
-                    tag),
-                priority);
-          }
-        };
-    probeParticipants(participants.getValues().iterator(), send);
+    long intentOwnerId = intents.getOwnerId();
+    PrepareFactory factory =
+        (participant, deferredReads) ->
+            new Request.Prepare(
+                id.attemptId(),
+                deferredReads == null
+                    ? DecisionFunction.VERSION
+                    : DecisionFunction.DEFERRING_VERSION,
+                shardIds,
+                sessionVersion,
+                startMicros,
+                attemptNumber,
+                sizeBytes,
+                participant.accesses,
+                participant.scans,
+                intentOwnerId,
+                tag,
+                deferredReads);
+    probeParticipants(participants.iterator(), () -> startFirstRound(factory, priority));
+  }
+
+  private interface PrepareFactory {
+    Request.Prepare createPrepare(Participant participant, @Nullable DeferredReads deferredReads);
+  }
+
+  /** Returns null unless the attempt can probably commit within the validity of some reads. */
+  private @Nullable DeferredReads findDeferrableReads(long sessionVersion) {
+    long validThrough = Long.MAX_VALUE;
+    long participantBits = 0;
+    for (int index = 0; index < participants.size(); index++) {
+      Participant participant = participants.get(index);
+      if (participant.overwritesUnclaimedRead) {
+        return null;
+      }
+      if (participant.isDeferrable && index < DeferredReads.MAX_PARTICIPANT_COUNT) {
+        validThrough = Math.min(validThrough, participant.validThrough);
+        participantBits |= 1L << index;
+      }
+    }
+    return participantBits != 0 && validThrough > sessionVersion
+        ? new DeferredReads(validThrough, participantBits)
+        : null;
+  }
+
+  private void startFirstRound(PrepareFactory factory, int priority) {
+    DeferredReads deferredReads = policy.shouldDeferReads() ? deferrableReads : null;
+    function = new DecisionFunction(shardIds.length, deferredReads);
+    int[] votingShardIds = new int[shardIds.length];
+    int votingCount = 0;
+    for (int index = 0; index < shardIds.length; index++) {
+      if (!function.isDeferred(index)) {
+        votingShardIds[votingCount++] = shardIds[index];
+      }
+    }
+    intents.releaseNonParticipants(Arrays.copyOf(votingShardIds, votingCount));
+    startNanos = session.getNowNanos();
+    if (deferredReads != null) {
+      secondRound = () -> startSecondRound(factory);
+    }
+    for (int index = 0; index < participants.size(); index++) {
+      Participant participant = participants.get(index);
+      if (!function.isDeferred(index)) {
+        participant.sendRequest(factory.createPrepare(participant, deferredReads), priority);
+      }
+    }
+  }
+
+  /** Its requests are never refused for overload, because the other participants hold keys. */
+  private void startSecondRound(PrepareFactory factory) {
+    secondRound = null;
+    for (int index = 0; index < participants.size() && !isCompleted; index++) {
+      Participant participant = participants.get(index);
+      if (!Objects.requireNonNull(function).isDeferred(index)) {
+        continue;
+      }
+      if (session.isClosed()) {
+        participant.handleTimeout("the database session is closed");
+      } else {
+        participant.sendRequest(factory.createPrepare(participant, null), RequestFrame.ADMITTED);
+      }
+    }
+  }
+
+  /** Follows the last vote of a first round that did not abort. */
+  private void recordFirstRound() {
+    policy.recordRound(session.getNowNanos() - startNanos);
+    if (deferrableReads != null) {
+      policy.recordCandidate(maxUndeferrableLower > deferrableReads.validThrough());
+    }
   }
 
   /** Runs {@code send} once each doubtful participant has answered, or else aborts. */
@@ -159,19 +240,18 @@ final class CommitCoordinator {
     // A scan has one partition, and so one shard. The home shard may have no access.
     ShardTable<Participant> participants =
         new ShardTable<>(entries.size() + scans.size() + 1, Participant::new);
-    participants.getOrCreateValue(getHomeShardId());
+    participants.getOrCreateValue(getHomeShardId()).isDeferrable = false;
     for (KeyEntry entry : entries) {
       KeyAccess access = entry.createAccess();
       if (access != null) {
-        participants.getOrCreateValue(session.findShardId(entry.key)).accesses.add(access);
+        participants.getOrCreateValue(session.findShardId(entry.key)).addAccess(entry, access);
       }
     }
     for (ScanCall scan : scans) {
       for (ScanAccess access : scan.createAccesses()) {
         participants
             .getOrCreateValue(session.findShardId(access.range().partition()))
-            .scans
-            .add(access);
+            .addScan(access);
       }
     }
     return participants;
@@ -226,9 +306,9 @@ final class CommitCoordinator {
     Request.Decide request = new Request.Decide(id.attemptId(), decision, false);
     decideRequest = request;
     decisionNanos = session.getNowNanos();
-    for (int shardId : shardIds) {
-      if (shardId != informedShardId) {
-        session.getRouter().sendOneWay(shardId, request);
+    for (Participant participant : participants) {
+      if (participant.isRequested && participant.shardId != informedShardId) {
+        session.getRouter().sendOneWay(participant.shardId, request);
       }
     }
     if (decision instanceof ParticipantState.Committed committed) {
@@ -259,8 +339,33 @@ final class CommitCoordinator {
     /** The failure reply to the prepare request, which explains a later rejection. */
     private @Nullable Reply refusal;
 
+    /** Whether the attempt has only read single keys here, and this is not its home shard. */
+    private boolean isDeferrable = true;
+
+    private long validThrough = Long.MAX_VALUE;
+
+    /** Such a write commits above the promise to its own read, and so above most other reads. */
+    private boolean overwritesUnclaimedRead;
+
+    private boolean isRequested;
+
     Participant(int shardId) {
       this.shardId = shardId;
+    }
+
+    void addAccess(KeyEntry entry, KeyAccess access) {
+      accesses.add(access);
+      if (access.isWrite() || access.add() != null) {
+        isDeferrable = false;
+        overwritesUnclaimedRead |= entry.read != null && !entry.isClaimed;
+      } else {
+        validThrough = Math.min(validThrough, Objects.requireNonNull(entry.read).validThrough());
+      }
+    }
+
+    void addScan(ScanAccess access) {
+      scans.add(access);
+      isDeferrable = false;
     }
 
     /**
@@ -274,6 +379,7 @@ final class CommitCoordinator {
     }
 
     void sendRequest(Request request, int priority) {
+      isRequested = true;
       session.getRouter().sendRequest(shardId, request, priority, deadlineNanos, this);
     }
 
@@ -331,12 +437,22 @@ final class CommitCoordinator {
         queryOutcome();
         return;
       }
-      Decision decision =
-          Objects.requireNonNull(function).addState(Arrays.binarySearch(shardIds, shardId), state);
+      if (state instanceof ParticipantState.Vote vote && !isDeferrable) {
+        maxUndeferrableLower = Math.max(maxUndeferrableLower, vote.lower());
+      }
+      DecisionFunction votes = Objects.requireNonNull(function);
+      int index = Arrays.binarySearch(shardIds, shardId);
+      Decision decision = votes.addState(index, state);
+      if (decision instanceof ParticipantState.Committed && !votes.isDeferred(index)) {
+        recordFirstRound();
+      }
       if (decision != null) {
         recordVoteWait();
         distributeDecision(
             decision, state instanceof Decision ? shardId : NO_SHARD_ID, createResult(decision));
+      } else if (secondRound != null && votes.needsDeferredVotes()) {
+        recordFirstRound();
+        secondRound.run();
       }
     }
 

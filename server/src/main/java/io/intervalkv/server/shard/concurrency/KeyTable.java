@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The states of the keys that a leader is working on. Any other key has no holder, its latest row
- * is in the store and perhaps in the {@link RowCache}, and the {@link ReadVersionTable} covers its read version.
+ * is in the store and perhaps in the {@link RowCache}, and the {@link ReadVersionTable} covers its
+ * read version.
  */
 public final class KeyTable {
 
@@ -149,7 +150,9 @@ public final class KeyTable {
     return readVersions.prefetchBucket(key.hashCode()) + states.prefetchBucket(key.hashCode());
   }
 
-  /** Adds the probable state of {@code key} to {@code keyStates}, and returns whether it has one. */
+  /**
+   * Adds the probable state of {@code key} to {@code keyStates}, and returns whether it has one.
+   */
   public boolean collectProbableState(Key key, List<KeyState> keyStates) {
     return states.collectProbableValue(key.hashCode(), keyStates);
   }

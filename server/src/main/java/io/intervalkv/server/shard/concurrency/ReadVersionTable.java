@@ -69,7 +69,8 @@ final class ReadVersionTable {
         entry = fields[start + other] < fields[start + entry] ? other : entry;
       }
       fields[start + FLOOR] = Math.max(fields[start + FLOOR], fields[start + entry]);
-      fields[start + TAGS] ^= (long) (getEntryTag(start, entry) ^ getTag(keyHash)) << (TAG_BITS * entry);
+      fields[start + TAGS] ^=
+          (long) (getEntryTag(start, entry) ^ getTag(keyHash)) << (TAG_BITS * entry);
     }
     fields[start + entry] = Math.max(fields[start + entry], version);
   }

@@ -147,6 +147,7 @@ public final class VoteLedger {
         mapEpoch,
         request.decisionFunctionVersion(),
         request.participants(),
+        request.deferredReads(),
         vote,
         heldReads,
         heldRanges,

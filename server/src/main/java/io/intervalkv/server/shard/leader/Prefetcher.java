@@ -1,8 +1,8 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.loop.MemoryLoader;
 import io.intervalkv.server.shard.concurrency.AttemptTable;

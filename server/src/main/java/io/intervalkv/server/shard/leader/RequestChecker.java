@@ -2,6 +2,7 @@ package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.LimitExceededException;
 import io.intervalkv.protocol.Limits;
@@ -126,13 +127,15 @@ final class RequestChecker {
   }
 
   Reply.@Nullable Failure checkPrepare(Request.Prepare request) {
-    if (request.decisionFunctionVersion() != DecisionFunction.VERSION) {
+    if (request.decisionFunctionVersion() != DecisionFunction.VERSION
+        && request.decisionFunctionVersion() != DecisionFunction.DEFERRING_VERSION) {
       return createInvalid(
           "decisionFunctionVersion=" + request.decisionFunctionVersion() + " is not supported");
     }
     if (!hasValidParticipants(request)) {
       return createInvalid(
-          "participants must be ascending ids of data shards, with this shard and the home shard");
+          "participants must be ascending ids of data shards, with this shard and the home shard"
+              + ", neither of which is deferred");
     }
     if (log.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
       return new Reply.Failure(ErrorCode.LOG_BACKLOG, "the shard's log has too many pending bytes");
@@ -208,8 +211,17 @@ final class RequestChecker {
       previousShardId = shardId;
     }
     int homeShardId = map.findShard(request.id().homePosition()).shardId();
-    return Arrays.binarySearch(participants, shard.shardId()) >= 0
-        && Arrays.binarySearch(participants, homeShardId) >= 0;
+    return isUndeferredParticipant(request, shard.shardId())
+        && isUndeferredParticipant(request, homeShardId);
+  }
+
+  private static boolean isUndeferredParticipant(Request.Prepare request, int shardId) {
+    int index = Arrays.binarySearch(request.participants(), shardId);
+    DeferredReads reads = request.deferredReads();
+    return index >= 0
+        && (reads == null
+            || (reads.fitsParticipants(request.participants().length)
+                && !reads.containsParticipant(index)));
   }
 
   private Reply.Failure createWrongShard(String subject) {

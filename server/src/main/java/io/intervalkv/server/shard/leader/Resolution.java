@@ -48,20 +48,26 @@ final class Resolution {
     this.attempt = attempt;
     this.accept = attempt.getAccept();
     this.endCallback = endCallback;
-    this.pendingCount = accept.participants().length;
-    this.decisionFunction = new DecisionFunction(pendingCount);
+    this.decisionFunction =
+        new DecisionFunction(accept.participants().length, accept.deferredReads());
   }
 
   void startRound() {
     // This shard's own vote counts only once it is committed, like every other.
-    attempt.getBatch().runAfterApplied(this::collectStates);
+    attempt.getBatch().runAfterApplied(() -> collectStates(/* areDeferred= */ false));
   }
 
-  private void collectStates() {
+  /** A request makes a participant without a vote reject, so deferred ones are asked last. */
+  private void collectStates(boolean areDeferred) {
+    pendingCount++;
     int[] participants = accept.participants();
     boolean isPartialRound = !participantRequester.hasRequestSlots(participants);
     for (int index = 0; index < participants.length; index++) {
+      if (decisionFunction.isDeferred(index) != areDeferred) {
+        continue;
+      }
       int participantIndex = index;
+      pendingCount++;
       if (participants[index] == shardId) {
         finishParticipant(index, accept.vote());
       } else if (participantRequester.hasRequestSlot(participants[index], isPartialRound)) {
@@ -76,6 +82,7 @@ final class Resolution {
         finishParticipant(index, null);
       }
     }
+    finishStep();
   }
 
   private void finishParticipant(int participantIndex, @Nullable ParticipantState state) {
@@ -88,7 +95,15 @@ final class Resolution {
     if (decision != null) {
       hasDecision = true;
       distributeDecision(decision);
+    } else if (state != null
+        && !decisionFunction.isDeferred(participantIndex)
+        && decisionFunction.needsDeferredVotes()) {
+      collectStates(/* areDeferred= */ true);
     }
+    finishStep();
+  }
+
+  private void finishStep() {
     if (--pendingCount == 0) {
       endCallback.run();
     }

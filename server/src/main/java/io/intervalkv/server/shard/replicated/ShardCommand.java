@@ -2,6 +2,7 @@ package io.intervalkv.server.shard.replicated;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
@@ -85,6 +86,7 @@ public sealed interface ShardCommand extends Encodable {
       long mapEpoch,
       int decisionFunctionVersion,
       int[] participants,
+      @Nullable DeferredReads deferredReads,
       Vote vote,
       List<Key> heldReads,
       List<ScanRange> heldRanges,
@@ -110,6 +112,7 @@ public sealed interface ShardCommand extends Encodable {
           mapEpoch,
           decisionFunctionVersion,
           participants,
+          deferredReads,
           vote,
           heldReads,
           heldRanges,
@@ -123,6 +126,7 @@ public sealed interface ShardCommand extends Encodable {
           mapEpoch,
           decisionFunctionVersion,
           participants,
+          deferredReads,
           vote,
           heldReads.stream().map(mapper).toList(),
           heldRanges,
@@ -151,6 +155,7 @@ public sealed interface ShardCommand extends Encodable {
       writer.writeVarLong(mapEpoch);
       writer.writeVarLong(decisionFunctionVersion);
       writer.writeIntArray(participants);
+      DeferredReads.encode(writer, decisionFunctionVersion, deferredReads);
       vote.encode(writer);
       writer.writeList(heldReads);
       writer.writeList(heldRanges);
@@ -159,11 +164,15 @@ public sealed interface ShardCommand extends Encodable {
     }
 
     private static Accept decodeFields(BinaryReader reader) {
+      AttemptId id = AttemptId.decode(reader);
+      long mapEpoch = reader.readVarLong();
+      int decisionFunctionVersion = reader.readVarInt();
       return new Accept(
-          AttemptId.decode(reader),
-          reader.readVarLong(),
-          reader.readVarInt(),
+          id,
+          mapEpoch,
+          decisionFunctionVersion,
           reader.readIntArray(),
+          DeferredReads.decode(reader, decisionFunctionVersion),
           Vote.decode(reader),
           reader.readList(Key::decode),
           reader.readList(ScanRange::decode),

@@ -2,6 +2,7 @@ package io.intervalkv.server.shard.replicated;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
@@ -56,10 +57,11 @@ sealed interface StoredVote extends Encodable {
     static Slice readAfterId(byte[] entry, int startOffset, BinaryReader reader) {
       // The map's epoch, the decision function's version and the participants.
       reader.readVarLong();
-      reader.readVarInt();
+      int decisionFunctionVersion = reader.readVarInt();
       for (int count = reader.readVarInt(); count > 0; count--) {
         reader.readVarInt();
       }
+      var _ = DeferredReads.decode(reader, decisionFunctionVersion);
       // The type, the interval and the preferred version of a Vote.
       reader.skipBytes(1);
       long lower = reader.readLong();

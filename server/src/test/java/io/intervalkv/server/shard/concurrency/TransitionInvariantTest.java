@@ -72,7 +72,7 @@ class TransitionInvariantTest {
     ShardAttempt attempt = new ShardAttempt(id, 0, TransactionTag.NONE);
     Vote vote = new Vote(lower, upper, lower);
     attempt.setVoted(
-        new Accept(id, 1, 1, new int[] {1}, vote, List.of(), List.of(), List.of(), List.of()),
+        new Accept(id, 1, 1, new int[] {1}, null, vote, List.of(), List.of(), List.of(), List.of()),
         new KeyState[0],
         null);
     return attempt;

@@ -44,7 +44,8 @@ class CounterLedgerTest {
             .toList();
     Vote vote = new Vote(COMMIT_VERSION, Vote.UNBOUNDED, COMMIT_VERSION);
     BinaryWriter commit = new BinaryWriter();
-    new ShardCommand.Accept(id, 1, 1, new int[] {1}, vote, List.of(), List.of(), List.of(), adds)
+    new ShardCommand.Accept(
+            id, 1, 1, new int[] {1}, null, vote, List.of(), List.of(), List.of(), adds)
         .encode(commit);
     new ShardCommand.Finish(id, COMMIT_VERSION, false).encode(commit);
     stateMachine.applyCommand(1, commit.toByteArray());

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
@@ -105,11 +107,13 @@ class StoredVoteTest {
 
   private Accept generateAccept() {
     long lower = random.nextLong(1, 1L << 50);
+    boolean hasDeferredReads = random.nextBoolean();
     return new Accept(
         new AttemptId(lower, random.nextLong(), random.nextInt()),
         random.nextLong(1000),
-        1,
+        hasDeferredReads ? DecisionFunction.DEFERRING_VERSION : DecisionFunction.VERSION,
         random.ints(random.nextInt(1, 200), 1, 1000).toArray(),
+        hasDeferredReads ? new DeferredReads(lower, random.nextLong()) : null,
         new Vote(lower, random.nextBoolean() ? Vote.UNBOUNDED : lower + random.nextInt(2), lower),
         generateList(this::generateKey),
         generateList(() -> new ScanRange(Key.of(generateBytes()), generateBytes(), null)),

@@ -1,0 +1,53 @@
+# Read-only participants without a vote
+
+## Problem
+
+Three of a reservation's 7.5 participants only read. Each still cost a prepare, a reply, a decision, two logged commands on three replicas, and an outcome record.
+In TicToc, a read whose lease covers the commit version needs no validation. Here every read has such a lease already: its `validThrough`, which a committed barrier makes durable.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Leases that reach into the future, with an abort if the writers vote above them | Not built. Every later writer of the key must commit after the lease, and so after its own reads' leases. The design documents expected more aborts and commit waits |
+| A vote that is not logged | Unsafe: recovery could not derive the decision that the client has reported |
+| Validate the reads first, and then prepare the writers | Two rounds for every commit |
+| **Chosen:** commit within the existing leases if the writers' votes allow it, and otherwise ask the readers in a second round | No new promise, no new abort, and never more messages than before |
+
+The commit version is then about one round in the past, at the time of the transaction's earliest read. That needs an intent on each key that it reads and writes,
+because only an intent's owner may commit below the promise to its own read.
+
+## Safety argument
+
+Let `D` be the deferred participants, `V` the lowest `validThrough` of their reads, and `L` the highest `lower` of the other votes. Each of those votes logs `D` and `V`.
+
+1. **One outcome.** The other votes are durable and final, so whether `L <= V` is a fact on which all parties agree. If so, those votes alone give the decision. If not, it is the old function of all
+   votes. The client and the resolvers contact `D` only after they have seen all other votes with `L > V`. So a record on a shard of `D` proves the second case: its rejection aborts nothing
+   that is committed, and its own resolver may apply the old function.
+2. **Serializability.** In the first case the version `v` is at most `V`, and above the view version, which every `lower` exceeds. So each deferred read is valid at `v`. Its shard has promised
+   that no other write of the key gets a version through `V`. The read waited for earlier undecided writers, and its barrier binds later leaders. The exemption of an intent's owner does not
+   apply, since the attempt writes nothing on that shard. A writer that follows is above `V`, so transactions that share `v` do not conflict.
+3. **Real-time order.** `v` is at least the lowest of the preferred versions, the `upper` bounds and `V`. `V` is a read's version, which is at least its leader's upper bound of the cluster time after the
+   transaction began. A repeated read at an older version has `V` equal to the view version, and is not deferred.
+4. **Version queries and pins** need each acknowledged version to be a `lower` or at most every preferred version of an undecided vote. `v` still is.
+5. **Outcome queries** go to the home shard, which rejects an id without a record. So it is never deferred, and a leader refuses such a prepare.
+6. **Forgetting.** An undecided vote holds the watermark back on all shards, also on those of `D`.
+7. **A restore** ends with a version above every earlier read, so a transaction that read before it takes the second round.
+
+## How often the leases suffice
+
+Before building it, a patched client computed for each commit of the old protocol whether `L <= V` held. Single runs at 6,000/s, percent of the last 20,000 commits:
+
+| Run | No reader to defer | Within the leases | Second round |
+|---|---:|---:|---:|
+| 370,000 keys, the contention of one machine's target | 12 | 84 | 4.2 |
+| 2.4 million keys, the customer's contention, round trip 1.5 ms | 12 | 86 | 1.4 |
+| 370,000 keys, no hints, once the session claims keys tentatively | 16 | 80 | 3.1 |
+| The same, before its first conflict | 17 | 32 | 50 |
+| 600,000 keys, `--skew 0`, round trip 10 ms | 13 | 79 | 8.2 |
+
+More than 1% of second rounds put the p99 into them. So `DeferralPolicy` defers only while the session's shortest rounds take at most 10 ms, and not for a write after an unclaimed read.
+It follows the shortest rounds and not the mean, because a backlog would otherwise make commits more expensive.
+
+Some second rounds came from the 4,096 slots in which all keys shared their read versions: at 40,000 reads a second and shard, another key raises a slot within 8 ms with a probability of 8%.
+`ReadVersionTable` has the same size, and keeps the 3,072 highest read versions apart.
