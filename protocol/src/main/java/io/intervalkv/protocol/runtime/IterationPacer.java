@@ -49,11 +49,6 @@ public final class IterationPacer {
         Math.min(countedWrites * NANOS_PER_WRITE, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
   }
 
-  /** Returns whether so many requests are pending that writes are paced. */
-  public boolean isActive() {
-    return pendingRequestCount.getAsInt() >= MIN_PENDING_REQUESTS;
-  }
-
   public boolean isWriteDue(long nowNanos) {
     return nextWriteNanos - nowNanos <= MIN_PAUSE_NANOS;
   }

@@ -318,12 +318,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     return !(ioLoop instanceof SessionIoLoop) && Epoll.isAvailable();
   }
 
-  boolean hasPendingRequests() {
-    return pendingRequestCount.getAsInt() > 0;
-  }
-
-  boolean isPacing() {
-    return pacer.isActive();
+  int getPendingRequestCount() {
+    return pendingRequestCount.getAsInt();
   }
 
   /** Returns the time before which a pacing loop must begin no further iteration. */
@@ -389,7 +385,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   }
 
   /** Finishes an iteration after its input. */
-  void runTasksAndWrites(TaskSource source) {
+  void runTasksAndWrites(TaskSource source, boolean mayPace) {
     long iterationStartNanos = startBusyPeriod();
     handoff.notifyTargets();
     // Read before the poll, so that a timer at the end of a deferral runs after its last poll.
@@ -407,7 +403,9 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       }
     }
     int writeCount = 0;
-    if (pacer.isWriteDue(iterationStartNanos) || pacer.isWriteDue(getMonotonicNanos())) {
+    if (!mayPace
+        || pacer.isWriteDue(iterationStartNanos)
+        || pacer.isWriteDue(getMonotonicNanos())) {
       writeCount = writeScheduler.flushConnections();
     } else if (writeScheduler.hasUnflushedOutput()) {
       // A queued task keeps the next iteration from waiting for input.
@@ -418,7 +416,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     long endNanos = getMonotonicNanos();
     finishedBusyNanos += endNanos - iterationStartNanos;
     busyStartNanos = 0;
-    pauseEndNanos = endNanos + pacer.finishIteration(writeCount, pauseEndNanos, endNanos);
+    pauseEndNanos =
+        endNanos + (mayPace ? pacer.finishIteration(writeCount, pauseEndNanos, endNanos) : 0);
   }
 
   void runGuardedTask(Runnable task) {
@@ -465,7 +464,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
       long iterationStartNanos = startBusyPeriod();
-      runTasksAndWrites(this);
+      runTasksAndWrites(this, /* mayPace= */ true);
       afterRunningAllTasks();
       LockSupport.parkNanos(pauseEndNanos - getMonotonicNanos());
       writeScheduler.pauseUntilNextPoll(getMonotonicNanos() - iterationStartNanos);

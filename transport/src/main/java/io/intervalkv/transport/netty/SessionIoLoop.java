@@ -37,6 +37,12 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
   /** About 16 KiB in compiled code, which is several times what an iteration uses. */
   private static final int STACK_PROBE_DEPTH = 192;
 
+  /**
+   * With about 30 concurrent transactions, the paced writes of the background thread save more than
+   * its wake-ups cost.
+   */
+  private static final int MIN_BUSY_REQUEST_COUNT = 256;
+
   private final NettyEventLoop loop;
   private final ChannelSelector selector = new ChannelSelector();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -45,7 +51,7 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
   private final Iterations iterations = new Iterations();
   private final Thread backgroundThread;
   private final LoopThreads threads;
-  private volatile boolean isPacing;
+  private volatile boolean isBusy;
   private volatile boolean isShuttingDown;
   private volatile boolean isShutdown;
 
@@ -237,7 +243,7 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
 
     @Override
     public boolean isBackgroundThreadRequired() {
-      return isPacing || isShuttingDown || !backgroundTasks.isEmpty();
+      return isBusy || isShuttingDown || !backgroundTasks.isEmpty();
     }
 
     @Override
@@ -247,11 +253,11 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
         loop.runGuardedTask(task);
       }
       selector.dispatchEvents();
-      loop.runTasksAndWrites(this);
+      loop.runTasksAndWrites(this, /* mayPace= */ isBackground);
       long pauseNanos = loop.getPauseEndNanos() - loop.getMonotonicNanos();
-      isPacing = pauseNanos > 0 || loop.isPacing();
+      isBusy = loop.getPendingRequestCount() >= MIN_BUSY_REQUEST_COUNT;
       // The thread stays the runner, so that neither replies nor new calls wake anybody.
-      while (isBackground && pauseNanos > 0 && !isShutdown && !Thread.interrupted()) {
+      while (pauseNanos > 0 && !isShutdown && !Thread.interrupted()) {
         LockSupport.parkNanos(pauseNanos);
         pauseNanos = loop.getPauseEndNanos() - loop.getMonotonicNanos();
       }
@@ -269,7 +275,7 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
         channelChangeCount = selector.getChangeCount();
         channelChangeEndNanos = getTimeNanos() + CHANNEL_CHANGE_NANOS;
       }
-      return loop.hasPendingRequests() || getTimeNanos() < channelChangeEndNanos;
+      return loop.getPendingRequestCount() > 0 || getTimeNanos() < channelChangeEndNanos;
     }
 
     @Override

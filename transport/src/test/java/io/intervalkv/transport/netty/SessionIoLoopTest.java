@@ -88,9 +88,9 @@ class SessionIoLoopTest {
         });
   }
 
-  /** 100 callers exceed the count of pending requests at which the background thread paces. */
+  /** 300 callers exceed the count of pending requests at which the background thread takes over. */
   @ParameterizedTest
-  @CsvSource({"3,false", "3,true", "100,false", "100,true"})
+  @CsvSource({"3,false", "3,true", "300,false", "300,true"})
   void completesTheCallsAndTimersOfConcurrentCallers(int callerCount, boolean isVirtual)
       throws Exception {
     int callCount = 3000 / callerCount;
