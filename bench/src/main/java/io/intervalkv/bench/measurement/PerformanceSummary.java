@@ -101,6 +101,10 @@ public final class PerformanceSummary {
     return divideCounts(total.hotWriteCount, total.writeCount);
   }
 
+  public double getHottestKeyCommitsPerSecond() {
+    return divideCounts(total.hottestKeyCommitCount, seconds.size());
+  }
+
   public Latency getCommitLatency() {
     return Latency.summarizeHistogram(total.commitMicros);
   }

@@ -94,6 +94,10 @@ public final class Recorder {
         });
   }
 
+  public void recordHottestKeyCommit(long endNanos) {
+    submitUpdate(() -> getWindow(endNanos).hottestKeyCommitCount++);
+  }
+
   /** Returns the requests that have ended since the last call, those of the warm-up included. */
   public WindowStatistics takeProgress() {
     return readAfterUpdates(

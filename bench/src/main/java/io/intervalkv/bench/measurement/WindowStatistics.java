@@ -24,6 +24,7 @@ public final class WindowStatistics {
   long abortedAttemptCount;
   long writeCount;
   long hotWriteCount;
+  long hottestKeyCommitCount;
 
   /** Commits that were acknowledged in this window, whenever they were scheduled. */
   long acknowledgedCount;
@@ -46,6 +47,7 @@ public final class WindowStatistics {
     abortedAttemptCount += other.abortedAttemptCount;
     writeCount += other.writeCount;
     hotWriteCount += other.hotWriteCount;
+    hottestKeyCommitCount += other.hottestKeyCommitCount;
     acknowledgedCount += other.acknowledgedCount;
   }
 

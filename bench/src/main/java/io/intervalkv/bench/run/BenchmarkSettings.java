@@ -19,6 +19,7 @@ import java.util.TreeMap;
  *
  * @param rate bookings plus releases per second, over all client processes of all machines
  * @param clientProcessCount on this machine
+ * @param maxKeyWriteRate the offered writes per second above which a key counts as overloaded
  */
 public record BenchmarkSettings(
     ClusterSelection cluster,
@@ -38,7 +39,8 @@ public record BenchmarkSettings(
     int keysPerTransaction,
     boolean isDataReused,
     UpdateMode updateMode,
-    Burst burst) {
+    Burst burst,
+    int maxKeyWriteRate) {
   public static final int DEFAULT_CAPACITY = 1_000_000;
   public static final double DEFAULT_SKEW = 0.45;
 
@@ -82,6 +84,7 @@ public record BenchmarkSettings(
           BookingGenerator.MIN_RESOURCE_COUNT + 1,
           BookingGenerator.MAX_RESOURCE_COUNT + 1);
     }
+    checkRange("--max-key-write-rate", maxKeyWriteRate, 1, MAX_RATE);
     checkRange("--skew", skew, 0, MAX_SKEW);
     if (!burst.equals(Burst.NONE)) {
       checkRange("--burst-rate", burst.rate(), 1, MAX_RATE);

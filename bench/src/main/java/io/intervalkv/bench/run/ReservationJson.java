@@ -84,6 +84,8 @@ public final class ReservationJson {
 
   private void addOverload(BenchmarkResult result) {
     report.addDecimal("hot_write_ratio", result.performance().getHotWriteRatio());
+    report.addDecimal(
+        "hottest_key_commits_per_second", result.performance().getHottestKeyCommitsPerSecond());
     report.addField("overloaded_key_count", result.overloadedKeyCount());
     PerformanceSummary unaffected = result.unaffectedPerformance();
     if (unaffected != null) {

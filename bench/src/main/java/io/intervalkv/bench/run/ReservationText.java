@@ -28,7 +28,10 @@ public final class ReservationText {
     formatter.addSettings(result);
     report.addPerformance(result.performance());
     report.addLine(
-        "Hot set", "%.1f%% of the writes", 100 * result.performance().getHotWriteRatio());
+        "Hot set",
+        "%.1f%% of the writes; the hottest key committed %,.1f/s",
+        100 * result.performance().getHotWriteRatio(),
+        result.performance().getHottestKeyCommitsPerSecond());
     formatter.addDiagnostics(result);
     formatter.addOverload(result);
     formatter.addCost(result);

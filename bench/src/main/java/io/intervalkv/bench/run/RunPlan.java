@@ -64,7 +64,8 @@ record RunPlan(
             settings.updateMode());
     return new RunPlan(
         parameters,
-        OverloadedKeys.computeOverloadedKeys(parameters, settings.rate()),
+        OverloadedKeys.computeOverloadedKeys(
+            parameters, settings.rate(), settings.maxKeyWriteRate()),
         settings
             .historyCheck()
             .planPartition(settings.countRequests(), machines.size(), settings.seed()),

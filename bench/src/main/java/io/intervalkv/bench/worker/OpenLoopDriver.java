@@ -104,7 +104,7 @@ final class OpenLoopDriver {
                     secondRecorder.recordResult(arrivalNanos, submitNanos, endNanos, result);
                   }
                   if (result.status() == RequestResult.Status.COMMITTED) {
-                    handleCommit(request, arrivalNanos, hotSet);
+                    handleCommit(request, arrivalNanos, endNanos, hotSet);
                   }
                 }));
   }
@@ -124,9 +124,16 @@ final class OpenLoopDriver {
     return HotSet.computeHotSet(parameters.seed(), parameters.resourceCount(), wallClockMillis);
   }
 
-  private void handleCommit(ReservationRequest request, long arrivalNanos, HotSet hotSet) {
+  private void handleCommit(
+      ReservationRequest request, long arrivalNanos, long endNanos, HotSet hotSet) {
     Booking booking = request.booking();
     recorder.recordWrites(arrivalNanos, booking.getWriteCount(), booking.countHotWrites(hotSet));
+    // The queue of a former hottest key drains beside that of the present one, and must not count.
+    long endMillis = coordinatorStartMillis + TimeUnit.NANOSECONDS.toMillis(endNanos);
+    if (booking.isResourceTaken(hotSet.getResourceIndex(0))
+        && computeHotSet(endMillis).equals(hotSet)) {
+      recorder.recordHottestKeyCommit(endNanos);
+    }
     if (!request.isRelease()) {
       mix.scheduleRelease(booking, arrivalNanos);
     }

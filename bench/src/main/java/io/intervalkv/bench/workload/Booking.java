@@ -34,6 +34,15 @@ public record Booking(
     return new Booking(shipmentId, takenIndexes, (1 << takenCount) - 1, releaseDelayNanos);
   }
 
+  public boolean isResourceTaken(int resourceIndex) {
+    for (int position = 0; position < resourceIndexes.length; position++) {
+      if (resourceIndexes[position] == resourceIndex) {
+        return isTaken(position);
+      }
+    }
+    return false;
+  }
+
   public int countHotWrites(HotSet hotSet) {
     int hotWriteCount = 0;
     for (int position = 0; position < resourceIndexes.length; position++) {

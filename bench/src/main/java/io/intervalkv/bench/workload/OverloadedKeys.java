@@ -4,15 +4,17 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
- * The resources that are offered more than 60 writes/s, according to the weights of the picks.
+ * The resources that are offered more writes than a threshold, according to the weights of the
+ * picks.
  *
  * @param count these are the hottest ranks, or all resources if the cold ones are overloaded too
  */
 public record OverloadedKeys(int count) {
-  private static final double MAX_WRITES_PER_SECOND = 60;
+  public static final int DEFAULT_MAX_WRITE_RATE = 60;
 
   /** Counters have no such limit, because adds to one key commit concurrently. */
-  public static OverloadedKeys computeOverloadedKeys(ReservationParameters parameters, int rate) {
+  public static OverloadedKeys computeOverloadedKeys(
+      ReservationParameters parameters, int rate, int maxWriteRate) {
     if (parameters.hasCounters()) {
       return new OverloadedKeys(0);
     }
@@ -20,15 +22,14 @@ public record OverloadedKeys(int count) {
         rate * BookingGenerator.computeMeanTakenCount(parameters.keysPerTransaction());
     double hotWriteRate = writeRate * BookingGenerator.HOT_PICK_PROBABILITY;
     int hotCount = HotSet.computeSize(parameters.resourceCount());
-    if ((writeRate - hotWriteRate) / (parameters.resourceCount() - hotCount)
-        > MAX_WRITES_PER_SECOND) {
+    if ((writeRate - hotWriteRate) / (parameters.resourceCount() - hotCount) > maxWriteRate) {
       return new OverloadedKeys(parameters.resourceCount());
     }
     double totalWeight = streamWeights(hotCount, parameters.skew()).sum();
     return new OverloadedKeys(
         (int)
             streamWeights(hotCount, parameters.skew())
-                .takeWhile(weight -> hotWriteRate * weight / totalWeight > MAX_WRITES_PER_SECOND)
+                .takeWhile(weight -> hotWriteRate * weight / totalWeight > maxWriteRate)
                 .count());
   }
 

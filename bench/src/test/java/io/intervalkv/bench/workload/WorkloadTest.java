@@ -38,7 +38,7 @@ class WorkloadTest {
 
     // 5,000/s * 3.5 writes * 0.535 / H(20,000, 0.99) = 852 writes/s for rank 1, and 62.5 for rank
     // 14.
-    assertThat(OverloadedKeys.computeOverloadedKeys(parameters, 5000).count()).isEqualTo(14);
+    assertThat(OverloadedKeys.computeOverloadedKeys(parameters, 5000, 60).count()).isEqualTo(14);
     HotSet hotSet = HotSet.computeHotSet(1, 1_000_000, 0);
     assertThat(List.of(13, 14))
         .map(

@@ -13,6 +13,7 @@ import io.intervalkv.bench.run.ReservationText;
 import io.intervalkv.bench.run.SessionFlags;
 import io.intervalkv.bench.verification.VerificationResult;
 import io.intervalkv.bench.workload.Burst;
+import io.intervalkv.bench.workload.OverloadedKeys;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.cli.ExitCode;
@@ -65,7 +66,8 @@ public final class DemoCommand implements Callable<Integer> {
             ReservationParameters.RANDOM_KEY_COUNT,
             false,
             UpdateMode.READ_FOR_UPDATE,
-            Burst.NONE);
+            Burst.NONE,
+            OverloadedKeys.DEFAULT_MAX_WRITE_RATE);
     System.out.println(
         """
         IntervalKV demo: each transaction books or releases 2 to 11 resources on different shards.

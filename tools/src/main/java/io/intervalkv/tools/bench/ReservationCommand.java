@@ -17,6 +17,7 @@ import io.intervalkv.bench.run.SessionFlags;
 import io.intervalkv.bench.run.TimelineReport;
 import io.intervalkv.bench.store.ReservationKeys;
 import io.intervalkv.bench.workload.Burst;
+import io.intervalkv.bench.workload.OverloadedKeys;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.cli.ExitCode;
@@ -84,6 +85,13 @@ final class ReservationCommand implements Callable<Integer> {
       paramLabel = "X",
       description = "Zipf exponent inside the hot set. Default: ${DEFAULT-VALUE}.")
   double skew = BenchmarkSettings.DEFAULT_SKEW;
+
+  @Option(
+      names = "--max-key-write-rate",
+      paramLabel = "N",
+      description =
+          "Report apart the requests that avoid keys with more writes per second. Default: ${DEFAULT-VALUE}.")
+  int maxKeyWriteRate = OverloadedKeys.DEFAULT_MAX_WRITE_RATE;
 
   @Option(
       names = "--capacity",
@@ -243,6 +251,7 @@ final class ReservationCommand implements Callable<Integer> {
         isDataReused
             || (runIndex > 0 && updateModeOptions.getUpdateMode() != UpdateMode.COUNTER_ADD),
         updateModeOptions.getUpdateMode(),
-        burst);
+        burst,
+        maxKeyWriteRate);
   }
 }

@@ -3,11 +3,19 @@ package io.intervalkv.transport.netty;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import java.util.ArrayDeque;
+import java.util.function.Consumer;
 
 /** The encoded frames that wait for credit or for their socket, or that exceed one chunk. */
 final class FrameQueue {
+  private static final int MAX_TRACE_COUNT = 1024;
+
+  /** The body of a {@link TraceChunk}, and the offset in the queued bytes at which it was added. */
+  private record QueuedTrace(long offset, byte[] body) {}
+
   private final BufferPool pool;
   private final ArrayDeque<BinaryWriter> buffers = new ArrayDeque<>(1);
+  private final ArrayDeque<QueuedTrace> traces = new ArrayDeque<>(0);
+  private long removedBytes;
   private int headOffset;
   private long sizeBytes;
 
@@ -53,6 +61,20 @@ final class FrameQueue {
     }
   }
 
+  /** Keeps a trace with its frame, so that it includes the wait in this queue. */
+  void addTrace(byte[] body) {
+    if (traces.size() < MAX_TRACE_COUNT) {
+      traces.add(new QueuedTrace(removedBytes + sizeBytes, body));
+    }
+  }
+
+  /** Removes the traces that must precede the next {@code byteCount} bytes. */
+  void pollTraces(int byteCount, Consumer<byte[]> consumer) {
+    while (!traces.isEmpty() && traces.element().offset <= removedBytes + byteCount) {
+      consumer.accept(traces.remove().body);
+    }
+  }
+
   long getSizeBytes() {
     return sizeBytes;
   }
@@ -72,6 +94,7 @@ final class FrameQueue {
   /** Removes at most {@link #getHeadBytes} bytes. */
   void removeBytes(int byteCount) {
     sizeBytes -= byteCount;
+    removedBytes += byteCount;
     headOffset += byteCount;
     if (getHeadBytes() == 0) {
       headOffset = 0;

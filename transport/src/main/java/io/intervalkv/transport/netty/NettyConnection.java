@@ -132,8 +132,13 @@ final class NettyConnection
 
   @Override
   public void sendTrace(Trace trace) {
-    if (!isClosed) {
+    if (isClosed) {
+      return;
+    }
+    if (queue == null) {
       source.addTrace(this, connectionId, TraceChunk.encodeBody(trace));
+    } else {
+      queue.addTrace(TraceChunk.encodeBody(trace));
     }
   }
 
@@ -331,6 +336,7 @@ final class NettyConnection
       int length =
           (int)
               Math.min(sendCreditBytes, Math.min(queue.getHeadBytes(), ChunkFormat.MAX_BODY_BYTES));
+      queue.pollTraces(length, body -> output.appendTrace(connectionId, body));
       // A resumed connection always gets one chunk, so that no backlog starves another one.
       boolean hasPriority = isOutputResumed || length == queue.getSizeBytes();
       isOutputResumed = false;
