@@ -45,6 +45,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [A machine that was restored with its memory kept its vote](memory-restore.md)
 - [A damaged log tail looked like a torn write](damaged-log-tail.md)
 - [Damaged replicas](damaged-replicas.md)
+- [Repair in place](repair-in-place.md)
 - [Pins and disk space](pins-and-disk-space.md)
 
 ## Storage

@@ -15,3 +15,5 @@ Installing beside the old state would need twice its space, and a generation in 
 
 **Cost.** Such a replica completes no quorum between two transfers, as it already did not during one. A damaged replica still does, unless its node
 has restarted since the repair, because the stored marker does not tell damage from an install.
+
+[Repair in place](../repair-in-place.md) has replaced this rule with the secured index.

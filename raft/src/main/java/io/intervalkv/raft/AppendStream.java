@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * Sends a leader's log to one member: from memory, from the store, or as a snapshot. Nothing here
- * counts toward a quorum, so obsolete responses can cost time but not safety.
+ * Sends a leader's log to one member: from memory or from the store. Nothing here counts toward a
+ * quorum, so obsolete responses can cost time but not safety.
  */
 final class AppendStream {
   private record InFlightAppend(long lastIndex, long sizeBytes) {}
@@ -33,10 +33,12 @@ final class AppendStream {
   private boolean isProbeOutstanding;
   private boolean isEmptyAppendRequired;
   private boolean isReadingStore;
-  private boolean isSendingSnapshot;
 
-  /** The store lacks the next entry. It is not read again until a transfer may start. */
-  private boolean isAwaitingSnapshot;
+  /** The store lacks the next entry. It is not read again until the next offer is due. */
+  private boolean isOfferOutstanding;
+
+  /** The index that the latest offer has named, or 0. */
+  private long missingIndex;
 
   /**
    * The size of the next read of the store. It doubles while each read is sent completely: with one
@@ -45,7 +47,7 @@ final class AppendStream {
   private long readBytes;
 
   private long lastProgressNanos;
-  private long earliestSnapshotNanos;
+  private long nextOfferNanos;
 
   AppendStream(ReplicaContext context, int memberId, long previousIndex) {
     this.context = context;
@@ -62,8 +64,13 @@ final class AppendStream {
     return !isProbing && nextIndex > entries.getLastIndex();
   }
 
-  boolean isSendingSnapshot() {
-    return isSendingSnapshot;
+  /** Returns whether the member has yet to acknowledge an entry that the store lacks. */
+  boolean isAwaitingSnapshot() {
+    return matchIndex < missingIndex;
+  }
+
+  long getMissingIndex() {
+    return missingIndex;
   }
 
   /** Discards the results of outstanding reads. */
@@ -72,11 +79,14 @@ final class AppendStream {
   }
 
   void sendAppends() {
-    if (isAwaitingSnapshot && context.clockNanos < earliestSnapshotNanos) {
-      return;
+    if (isOfferOutstanding) {
+      if (context.clockNanos < nextOfferNanos) {
+        return;
+      }
+      // The member may have ignored the offer, because its log has advanced.
+      rewindTo(entries.getLastIndex());
     }
-    isAwaitingSnapshot = false;
-    while (!isSendingSnapshot && !isReadingStore) {
+    while (!isReadingStore) {
       boolean hasEntriesToSend = nextIndex <= entries.getLastIndex() && isWindowOpen();
       if (!(hasEntriesToSend || isEmptyAppendRequired) || !context.host.canSendEntries(memberId)) {
         return;
@@ -102,6 +112,7 @@ final class AppendStream {
       matchIndex = index;
       lastProgressNanos = context.clockNanos;
     }
+    isOfferOutstanding &= index < nextIndex;
     nextIndex = Math.max(nextIndex, index + 1);
     isProbing &= index < probeIndex;
     while (!inFlightAppends.isEmpty() && inFlightAppends.getFirst().lastIndex() <= index) {
@@ -129,36 +140,33 @@ final class AppendStream {
   }
 
   void handleRejection(AppendRejection rejection) {
-    if (rejection.epoch() != epoch || isSendingSnapshot) {
+    if (rejection.epoch() != epoch) {
       return;
     }
     long index = entries.findLastIndex(rejection.hintIndex(), rejection.hintTerm());
     if (index < entries.getBaseIndex() && rejection.hintIndex() == rejection.rejectedIndex()) {
       // The conflict starts among evicted entries. Searching the store would take a round trip per
-      // entry, whereas the member's committed entries are certain to match.
-      index = Math.min(index, rejection.commitIndex());
+      // entry, whereas the member's committed entries are certain to match. The start of the store
+      // is tried first, because a member that holds that entry must get no snapshot.
+      long storeBaseIndex = context.store.getBasePosition().index();
+      index =
+          Math.min(
+              index,
+              Math.max(
+                  rejection.commitIndex(),
+                  rejection.rejectedIndex() > storeBaseIndex ? storeBaseIndex : 0));
     }
     rewindTo(Math.max(index, 0));
   }
 
-  /** Starts a snapshot transfer, unless one is running or has just ended, or there is no state. */
-  void requestSnapshot() {
-    if (!context.isStateMachineUsable()) {
-      earliestSnapshotNanos = context.clockNanos + context.settings.snapshotRetryDelayNanos();
-    } else if (!isSendingSnapshot && context.clockNanos >= earliestSnapshotNanos) {
-      isSendingSnapshot = true;
-      context.host.startSnapshotTransfer(memberId);
-    }
-  }
-
-  /** Resumes appends after {@code position}, which is an entry of the leader's log. */
-  void endSnapshotTransfer(LogPosition position) {
-    if (isSendingSnapshot) {
-      isSendingSnapshot = false;
-      earliestSnapshotNanos = context.clockNanos + context.settings.snapshotRetryDelayNanos();
-      knownIndex = position.index();
-      knownTerm = position.term();
-      rewindTo(position.index());
+  /** A leader without a usable state machine has no snapshot. */
+  private void offerSnapshot() {
+    isOfferOutstanding = true;
+    missingIndex = nextIndex;
+    nextOfferNanos = context.clockNanos + context.settings.snapshotRetryDelayNanos();
+    if (context.isStateMachineUsable()) {
+      context.host.sendMessage(
+          memberId, new RaftMessage.SnapshotOffer(context.getTerm(), missingIndex));
     }
   }
 
@@ -173,7 +181,7 @@ final class AppendStream {
     inFlightAppends.clear();
     inFlightBytes = 0;
     readBytes = context.settings.maxAppendBytes();
-    isAwaitingSnapshot = false;
+    isOfferOutstanding = false;
     isProbing = true;
     probeIndex = previousIndex;
     isProbeOutstanding = false;
@@ -214,9 +222,10 @@ final class AppendStream {
   }
 
   private void readStore() {
-    if (nextIndex == 1) {
-      knownIndex = 0;
-      knownTerm = 0;
+    LogPosition storeBase = context.store.getBasePosition();
+    if (nextIndex == storeBase.index() + 1) {
+      knownIndex = storeBase.index();
+      knownTerm = storeBase.term();
     } else if (nextIndex > entries.getBaseIndex()) {
       knownIndex = nextIndex - 1;
       knownTerm = entries.getTerm(knownIndex);
@@ -232,7 +241,7 @@ final class AppendStream {
         (int) readBytes,
         stored -> {
           isReadingStore = false;
-          if (epoch == readEpoch && nextIndex == readNextIndex && !isSendingSnapshot) {
+          if (epoch == readEpoch && nextIndex == readNextIndex) {
             sendStoredEntries(stored);
           }
           context.flushScheduler.run();
@@ -241,8 +250,7 @@ final class AppendStream {
 
   private void sendStoredEntries(List<LogEntry> stored) {
     if (stored.isEmpty()) {
-      isAwaitingSnapshot = true;
-      requestSnapshot();
+      offerSnapshot();
       return;
     }
     int startOffset = 0;

@@ -9,12 +9,12 @@ import java.util.TreeMap;
 final class Election {
   private final ReplicaContext context;
   private final VoteRequest request;
-  private final boolean isUnanimityRequired;
+
   private final Map<Integer, Credential> supporters = new TreeMap<>();
 
-  Election(ReplicaContext context, boolean isPreVote, boolean isUnanimityRequired) {
+  Election(ReplicaContext context, boolean isPreVote) {
     this.context = context;
-    this.isUnanimityRequired = isUnanimityRequired;
+
     EntryBuffer entries = context.log.getEntries();
     long term = context.getTerm() + (isPreVote ? 1 : 0);
     request =
@@ -65,8 +65,7 @@ final class Election {
   }
 
   boolean isWonByMajority() {
-    return !isUnanimityRequired
-        && context.quorumRules.hasMajority(supporters, context.quorumRules::isTrusted);
+    return context.quorumRules.hasMajority(supporters, context.quorumRules::isTrusted);
   }
 
   /** Returns the credentials of the granted votes, by member id. */

@@ -19,6 +19,9 @@ final class Follower {
    */
   private long verifiedIndex;
 
+  /** The highest index that the leader has reported as no longer stored. */
+  private long missingIndex;
+
   private long leaderCommitIndex;
   private long acknowledgedIndex;
   private boolean isResponseRequired;
@@ -45,10 +48,6 @@ final class Follower {
     if (context.stateMachineStatus == StateMachineStatus.INSTALLING_SNAPSHOT || isBacklogged()) {
       return;
     }
-    if (context.isStateDiscarded && Math.max(leaderCommitIndex, log.getAppliedIndex()) > 0) {
-      declineAppend(request);
-      return;
-    }
     EntryBuffer entries = log.getEntries();
     if (request.previousIndex() > verifiedIndex || verifiedIndex < entries.getBaseIndex()) {
       if (!entries.containsPosition(request.previousIndex(), request.previousTerm())) {
@@ -65,15 +64,20 @@ final class Follower {
     recordMatch(request.previousIndex() + request.entries().size());
   }
 
+  void handleOffer(RaftMessage.SnapshotOffer offer) {
+    missingIndex = Math.max(missingIndex, offer.missingIndex());
+  }
+
   /**
-   * A commit with this follower's help could make another member discard its state too, and leave
-   * only the leader's. The leader must reach this follower's applied index to send an acceptable
-   * snapshot, so a rejection tells it that this index is committed.
+   * A snapshot makes an intact state incomplete, which is safe only if the log lacks a secured
+   * entry. A delayed offer names an entry that has been verified since.
    */
-  private void declineAppend(AppendRequest request) {
-    if (leaderCommitIndex < log.getAppliedIndex()) {
-      sendRejection(request, log.getAppliedIndex());
-    }
+  boolean needsSnapshot() {
+    return switch (context.stateMachineStatus) {
+      case APPLYING -> Math.max(verifiedIndex, log.getCommitIndex()) < missingIndex;
+      case SNAPSHOT_REQUIRED -> true;
+      case INSTALLING_SNAPSHOT -> false;
+    };
   }
 
   /** Records that the log equals the leader's up to {@code index}. */
@@ -88,6 +92,7 @@ final class Follower {
   void handleHeartbeat(Heartbeat heartbeat) {
     leaderCommitIndex = Math.max(leaderCommitIndex, heartbeat.commitIndex());
     advanceCommitIndex();
+    context.securedIndex = Math.max(context.securedIndex, heartbeat.securedIndex());
     if (heartbeat.isVoteFloorRequired()) {
       context.termState.raiseVoteFloor();
     }
@@ -97,8 +102,8 @@ final class Follower {
             context.getTerm(),
             context.admission.getCredential(),
             getMatchIndex(),
-            context.stateMachineStatus == StateMachineStatus.SNAPSHOT_REQUIRED,
-            context.stateMachineStatus == StateMachineStatus.INSTALLING_SNAPSHOT,
+            context.isStateMachineUsable(),
+            context.host.canRetainEntries(),
             context.termState.isVoteFloorRaised()));
   }
 

@@ -10,8 +10,7 @@ final class FollowerProgress {
   final int memberId;
   final AppendStream stream;
   boolean isVoter;
-  boolean isSnapshotRequired;
-  boolean isInstallingSnapshot;
+
   boolean isVoteFloorRaised;
 
   private final ReplicaContext context;
@@ -21,6 +20,11 @@ final class FollowerProgress {
 
   /** The index of the member's latest admission after the first entry of the term, or 0. */
   private long admissionIndex;
+
+  // From the latest heartbeat response. The index is -1 before the first one.
+  private long heartbeatIndex = -1;
+  private boolean isStateComplete = true;
+  private boolean canRetainEntries = true;
 
   private long lastResponseNanos;
   private long lastQuorumResponseNanos;
@@ -75,6 +79,28 @@ final class FollowerProgress {
     }
   }
 
+  void recordState(RaftMessage.HeartbeatResponse response) {
+    heartbeatIndex = response.matchIndex();
+    isStateComplete = response.isStateComplete();
+    canRetainEntries = response.canRetainEntries();
+    isVoteFloorRaised = response.isVoteFloorRaised();
+  }
+
+  /** Returns the index through which the member has reported a log beside a complete state. */
+  long getCompleteIndex() {
+    return isStateComplete ? heartbeatIndex : -1;
+  }
+
+  /** Returns whether the member is complete, but needs entries that this leader does not store. */
+  boolean isCompleteBeforeGap() {
+    return isVoter && isResponsive() && getCompleteIndex() >= 0 && stream.isAwaitingSnapshot();
+  }
+
+  /** Returns whether a commit with this member could fill a disk with unsecured entries. */
+  boolean isBlockedBySpace() {
+    return !isStateComplete && !(canRetainEntries && context.host.canRetainEntries());
+  }
+
   void restartQuorumTimeout() {
     lastQuorumResponseNanos = context.clockNanos;
   }
@@ -87,18 +113,24 @@ final class FollowerProgress {
     return isVoter && isWithinTimeout(lastQuorumResponseNanos);
   }
 
-  /** Returns whether the member stores no entry until a snapshot has ended. */
-  boolean isBlockedBySnapshot() {
-    return isSnapshotRequired || isInstallingSnapshot || stream.isSendingSnapshot();
+  /** Returns whether the member's acknowledgements of new entries would count toward a commit. */
+  boolean canStoreEntries() {
+    return !stream.isAwaitingSnapshot() && !isBlockedBySpace();
+  }
+
+  /**
+   * A response from before the member's snapshot has an index below the missing one. A learner must
+   * have responded, since an incomplete one must not be promoted.
+   */
+  private boolean isSnapshotPending() {
+    return heartbeatIndex < 0
+        ? !isVoter || stream.getMissingIndex() > 0
+        : getCompleteIndex() < stream.getMissingIndex();
   }
 
   FollowerStatus getStatus() {
     return new FollowerStatus(
-        memberId,
-        stream.getMatchIndex(),
-        isRecovering,
-        isResponsive(),
-        isSnapshotRequired || stream.isSendingSnapshot());
+        memberId, stream.getMatchIndex(), isRecovering, isResponsive(), isSnapshotPending());
   }
 
   private boolean isWithinTimeout(long eventNanos) {

@@ -5,7 +5,8 @@ package io.intervalkv.raft;
  *
  * @param matchIndex the last index that the member is known to hold durably
  * @param isResponsive whether the member has responded within twice its election timeout
- * @param isSnapshotPending whether the member receives a snapshot or has demanded one
+ * @param isSnapshotPending whether the member needs a snapshot, or has not finished the repair
+ *     after one
  */
 public record FollowerStatus(
     int memberId,

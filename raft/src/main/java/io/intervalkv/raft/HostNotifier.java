@@ -92,7 +92,7 @@ final class HostNotifier {
   private boolean applyNextEntry() {
     RaftLog log = context.log;
     long index = log.getAppliedIndex() + 1;
-    if (index > log.getCommitIndex() || !context.isStateMachineUsable()) {
+    if (index > log.getCommitIndex() || !context.canApplyEntries()) {
       return false;
     }
     LogEntry entry = replayReader.findNextEntry();

@@ -8,8 +8,8 @@ import io.intervalkv.raft.RaftMessage.TimeoutNow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: proposals, commitment, membership changes and the transfer. */
@@ -17,10 +17,14 @@ final class Leader {
   private static final byte[] EMPTY_PAYLOAD = new byte[0];
   private static final int TRANSFER_TIMEOUT_FACTOR = 2;
 
+  /** The election timeouts for which an incomplete leader tries to replicate its log. */
+  private static final int HANDOVER_TIMEOUT_FACTOR = 10;
+
   private final ReplicaContext context;
   private final RaftLog log;
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final long termStartIndex;
+  private final long electionNanos;
   private final IntPredicate activityCheck = this::isActive;
   private boolean isVoter;
 
@@ -43,6 +47,7 @@ final class Leader {
   Leader(ReplicaContext context, Election election) {
     this.context = context;
     this.log = context.log;
+    electionNanos = context.clockNanos;
     inheritedPosition = log.getLastPosition();
     updateFollowers();
     isUnanimityRequired = !election.isWonByMajority();
@@ -65,7 +70,10 @@ final class Leader {
 
   /** Becomes ready if the log is applied far enough, and returns whether it is ready. */
   boolean updateReadiness() {
-    isReady = transferTarget == null && log.getAppliedIndex() >= readyIndex;
+    isReady =
+        transferTarget == null
+            && context.isStateMachineUsable()
+            && log.getAppliedIndex() >= readyIndex;
     return isReady;
   }
 
@@ -155,58 +163,43 @@ final class Leader {
             || (isUnanimityRequired
                 && followers.stream()
                     .allMatch(follower -> !follower.isVoter || follower.isResponsive()));
-    return !hasQuorum || (isLogCommitted && !(isVoter && context.isStateMachineUsable()));
+    return !hasQuorum
+        || isHandoverStalled()
+        || (isLogCommitted && !(isVoter && context.isStateMachineUsable()));
   }
 
   /**
-   * Returns whether only a unanimous quorum can commit an admission before a snapshot ends: each
-   * trusted majority includes a receiver, all voters answer, and a majority stores entries.
+   * Returns whether this leader's own snapshot has left a gap before its log that keeps every
+   * complete voter from taking over. Another incomplete voter may hold the entries of that gap.
    */
-  boolean isAdmissionBlockedBySnapshot() {
-    if (isUnanimityRequired
-        || log.isMembershipCommitted()
-        || !isVoter
-        || !context.isStateMachineUsable()) {
-      return false;
-    }
-    Map<Integer, Credential> credentials = new TreeMap<>();
-    credentials.put(context.memberId, context.admission.getCredential());
-    for (FollowerProgress follower : followers) {
-      Credential credential = follower.getCredential();
-      if (credential != null && follower.isResponsive()) {
-        credentials.put(follower.memberId, credential);
-      }
-    }
-    if (!context.quorumRules.isUnanimous(credentials)
-        || followers.stream()
-            .noneMatch(follower -> follower.isVoter && follower.isBlockedBySnapshot())) {
-      return false;
-    }
-    followers.stream()
-        .filter(FollowerProgress::isBlockedBySnapshot)
-        .forEach(follower -> credentials.remove(follower.memberId));
-    if (context.quorumRules.hasMajority(credentials, context.quorumRules::isTrusted)) {
-      return false;
-    }
-    followers.stream()
-        .filter(
-            follower ->
-                follower.getReportedIndex()
-                    < Math.max(termStartIndex, follower.getAdmissionIndex()))
-        .forEach(follower -> credentials.remove(follower.memberId));
-    return context.quorumRules.hasMajority(credentials, context.quorumRules::mayBeCurrent);
+  private boolean isHandoverStalled() {
+    return context.isStateIncomplete
+        && followers.stream()
+            .anyMatch(
+                follower ->
+                    follower.isCompleteBeforeGap()
+                        && context.clockNanos - electionNanos
+                            > HANDOVER_TIMEOUT_FACTOR
+                                * context.host.getElectionTimeoutNanos(follower.memberId))
+        && followers.stream()
+            .noneMatch(
+                follower ->
+                    follower.isVoter
+                        && follower.isResponsive()
+                        && follower.getCompleteIndex() >= 0
+                        && !follower.isCompleteBeforeGap());
   }
 
   /**
-   * Returns whether a quorum stores new entries. The receiver of a snapshot answers heartbeats, so
-   * a leader can keep its term without such a quorum.
+   * Returns whether a quorum stores new entries. A member that does not still answers heartbeats,
+   * so a leader can keep its term without such a quorum.
    */
   boolean hasAppendQuorum() {
     return log.getMembership()
         .isQuorum(
             voterId -> {
               FollowerProgress follower = findFollower(voterId);
-              return isActive(voterId) && (follower == null || !follower.isBlockedBySnapshot());
+              return isActive(voterId) && (follower == null || follower.canStoreEntries());
             });
   }
 
@@ -219,10 +212,12 @@ final class Leader {
   }
 
   void sendHeartbeats() {
+    advanceSecuredIndex();
     Heartbeat heartbeat =
         new Heartbeat(
             context.getTerm(),
             log.getCommitIndex(),
+            context.securedIndex,
             isUnanimityRequired && isTermStartOnMajority());
     for (int i = 0; i < followers.size(); i++) {
       context.host.sendMessage(followers.get(i).memberId, heartbeat);
@@ -266,12 +261,8 @@ final class Leader {
         recordResponse(senderId, response.credential(), response.matchIndex());
     if (follower != null) {
       follower.stream.detectLostAppends(response.matchIndex());
-      follower.isSnapshotRequired = response.isSnapshotRequired();
-      follower.isInstallingSnapshot = response.isInstallingSnapshot();
-      follower.isVoteFloorRaised = response.isVoteFloorRaised();
-      if (response.isSnapshotRequired()) {
-        follower.stream.requestSnapshot();
-      } else if (!context.isStateMachineUsable()) {
+      follower.recordState(response);
+      if (response.isStateComplete() && !context.isStateMachineUsable()) {
         offerLeadership(follower);
       }
     }
@@ -290,11 +281,22 @@ final class Leader {
     }
   }
 
-  void endSnapshotTransfer(int memberId, LogPosition resumePosition) {
-    FollowerProgress follower = findFollower(memberId);
-    if (follower != null) {
-      follower.stream.endSnapshotTransfer(resumePosition);
-      context.flushScheduler.run();
+  private void advanceSecuredIndex() {
+    secureIfComplete(getOwnCompleteIndex());
+    for (int i = 0; i < followers.size(); i++) {
+      secureIfComplete(followers.get(i).getCompleteIndex());
+    }
+  }
+
+  private long getOwnCompleteIndex() {
+    return context.isStateMachineUsable() ? log.getDurableIndex() : -1;
+  }
+
+  private void secureIfComplete(long completeIndex) {
+    long index = Math.min(completeIndex, log.getCommitIndex());
+    if (index > context.securedIndex
+        && hasQuorumAt(index, getOwnCompleteIndex(), FollowerProgress::getCompleteIndex)) {
+      context.securedIndex = index;
     }
   }
 
@@ -402,19 +404,28 @@ final class Leader {
     if (index <= log.getCommitIndex() || index < termStartIndex) {
       return;
     }
+    if (hasQuorumAt(
+        index,
+        context.isTrusted() ? log.getDurableIndex() : 0,
+        follower -> follower.isBlockedBySpace() ? 0 : follower.getQuorumIndex())) {
+      log.advanceCommitIndex(index);
+    }
+  }
+
+  /** Returns whether a quorum of the voters has reached {@code index}. */
+  private boolean hasQuorumAt(
+      long index, long ownIndex, ToLongFunction<FollowerProgress> followerIndexes) {
     Membership membership = log.getMembership();
-    int holderCount = isVoter && log.getDurableIndex() >= index && context.isTrusted() ? 1 : 0;
+    int holderCount = isVoter && ownIndex >= index ? 1 : 0;
     boolean hasSwappedHolder = holderCount > 0 && membership.isSwapped(context.memberId);
     for (int i = 0; i < followers.size(); i++) {
       FollowerProgress follower = followers.get(i);
-      if (follower.isVoter && follower.getQuorumIndex() >= index) {
+      if (follower.isVoter && followerIndexes.applyAsLong(follower) >= index) {
         holderCount++;
         hasSwappedHolder |= membership.isSwapped(follower.memberId);
       }
     }
-    if (membership.isQuorum(holderCount, hasSwappedHolder)) {
-      log.advanceCommitIndex(index);
-    }
+    return membership.isQuorum(holderCount, hasSwappedHolder);
   }
 
   /** Requires a short catch-up, because proposals are refused until it ends. */

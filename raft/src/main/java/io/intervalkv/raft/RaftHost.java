@@ -6,8 +6,8 @@ package io.intervalkv.raft;
  *
  * <p>{@link #applyEntry} and the {@code on...} notifications may call any method of the replica.
  * They are never nested, and run only during {@link RaftReplica#tick}, {@link
- * RaftReplica#handleMessage}, {@link RaftReplica#offerSnapshot} or a deferred task. The other
- * methods may call only the replica's accessors, unless they state otherwise.
+ * RaftReplica#handleMessage}, {@link RaftReplica#startSnapshotInstall} or a deferred task. The
+ * other methods may call only the replica's accessors, unless they state otherwise.
  */
 public interface RaftHost {
   /** Sends {@code message} asynchronously, or drops it. */
@@ -93,10 +93,10 @@ public interface RaftHost {
   default void reportSupersededEntries(long firstIndex, LogPosition lastPosition) {}
 
   /**
-   * Starts to stream the state machine to {@code memberId}, or continues a transfer of an earlier
-   * term. The host must answer, during this call or later, with {@link
-   * RaftReplica#finishSnapshotTransfer} or {@link RaftReplica#failSnapshotTransfer}, unless the
-   * replica stops leading first.
+   * Returns whether the disk has space for the entries after {@link RaftReplica#getSecuredIndex}.
+   * If not, those entries must stop growing, so an incomplete member counts in no commit.
    */
-  void startSnapshotTransfer(int memberId);
+  default boolean canRetainEntries() {
+    return true;
+  }
 }

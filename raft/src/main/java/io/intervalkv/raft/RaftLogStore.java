@@ -31,6 +31,9 @@ public interface RaftLogStore {
   void readEntries(
       long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
+  /** Returns the position that precedes the first stored entry. */
+  LogPosition getBasePosition();
+
   /** Returns the limiter that all replicas of this thread share. */
   ReplayLimiter getReplayLimiter();
 

@@ -16,6 +16,7 @@ public sealed interface RaftMessage {
     return !(this instanceof AppendRequest
         || this instanceof AppendResponse
         || this instanceof AppendRejection
+        || this instanceof SnapshotOffer
         || this instanceof TimeoutNow
         || this instanceof AdvanceVote);
   }
@@ -55,28 +56,35 @@ public sealed interface RaftMessage {
       implements RaftMessage {}
 
   /**
+   * Reports that the leader no longer stores the entry at {@code missingIndex}. A receiver that
+   * lacks it fetches a snapshot.
+   */
+  record SnapshotOffer(long term, long missingIndex) implements RaftMessage {}
+
+  /**
    * Asserts leadership.
    *
+   * @param securedIndex see {@link RaftReplica#getSecuredIndex}
    * @param isVoteFloorRequired whether the receiver must raise its {@link HardState#voteFloorTerm}
    *     to {@code term}
    */
-  record Heartbeat(long term, long commitIndex, boolean isVoteFloorRequired)
+  record Heartbeat(long term, long commitIndex, long securedIndex, boolean isVoteFloorRequired)
       implements RaftMessage {}
 
   /**
    * Answers a {@link Heartbeat} without waiting for the disk.
    *
    * @param matchIndex as in {@link AppendResponse}
-   * @param isSnapshotRequired whether the sender's state machine is unusable
-   * @param isInstallingSnapshot whether the sender receives a snapshot, possibly of an earlier term
+   * @param isStateComplete the sender's {@link RaftReplica#isStateMachineUsable}
+   * @param canRetainEntries the sender's {@link RaftHost#canRetainEntries}
    * @param isVoteFloorRaised whether the sender's durable vote floor is {@code term}
    */
   record HeartbeatResponse(
       long term,
       Credential credential,
       long matchIndex,
-      boolean isSnapshotRequired,
-      boolean isInstallingSnapshot,
+      boolean isStateComplete,
+      boolean canRetainEntries,
       boolean isVoteFloorRaised)
       implements RaftMessage {}
 

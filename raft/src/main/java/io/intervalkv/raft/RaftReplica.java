@@ -163,56 +163,53 @@ public final class RaftReplica {
     scheduleFlush();
   }
 
-  /** Reports that {@code memberId} has durably installed this leader's snapshot. */
-  public void finishSnapshotTransfer(int memberId, LogPosition position) {
-    Leader leader = roles.getLeader();
-    if (leader != null) {
-      leader.endSnapshotTransfer(memberId, position);
-    }
-  }
-
-  /** Reports that the transfer to {@code memberId} failed, or that the member declined it. */
-  public void failSnapshotTransfer(int memberId) {
-    finishSnapshotTransfer(memberId, log.getLastPosition());
+  /** Returns whether the host must fetch a snapshot from {@link #getLeaderId}. */
+  public boolean needsSnapshot() {
+    return isActive() && roles.findSnapshotReceiver() != null;
   }
 
   /**
-   * Asks whether the host may overwrite the state machine with {@code snapshot}. After true,
-   * nothing is applied until {@link #finishSnapshotInstall} or {@link #abortSnapshotInstall}, and
-   * the host must durably record {@link #getAppliedPosition} before it destroys any state.
+   * Asks whether the host may move the state machine to the position of {@code snapshot}, in one
+   * atomic write. After true, nothing is applied until {@link #finishSnapshotInstall} or {@link
+   * #suspendStateMachine}.
    *
-   * @return false if {@code term} has ended, an install is running, or the snapshot is not needed
+   * @param term the term in which the host has requested {@code snapshot} from the leader
+   * @return false if {@code term} has ended, or the snapshot is not needed
    */
-  public boolean offerSnapshot(int leaderId, long term, AppliedPosition snapshot) {
-    Follower follower = isActive() ? roles.acceptLeader(leaderId, term) : null;
-    if (follower == null) {
+  public boolean startSnapshotInstall(long term, AppliedPosition snapshot) {
+    if (term != context.getTerm() || !needsSnapshot()) {
       return false;
     }
     LogPosition position = snapshot.position();
     boolean isInLog = log.getEntries().containsPosition(position.index(), position.term());
     if (isInLog) {
-      follower.recordMatch(position.index());
+      roles.recordSnapshot(position.index());
     }
+    // An older snapshot would leave a gap before the acknowledged entries of the log.
     boolean isAccepted =
-        switch (context.stateMachineStatus) {
-          case USABLE -> !isInLog && position.index() > log.getCommitIndex();
-          // An older snapshot would leave a gap before the acknowledged entries of the log.
-          case SNAPSHOT_REQUIRED -> position.index() >= log.getAppliedIndex();
-          case INSTALLING_SNAPSHOT -> false;
-        };
+        context.canApplyEntries()
+            ? !isInLog && position.index() > log.getCommitIndex()
+            : position.index() >= log.getAppliedIndex();
     if (isAccepted) {
       installingSnapshot = snapshot;
-      context.isStateDiscarded |= context.isStateMachineUsable();
       context.stateMachineStatus = StateMachineStatus.INSTALLING_SNAPSHOT;
     }
     notifier.notifyHost();
     return isAccepted;
   }
 
-  /** Reports that the state machine durably holds the accepted snapshot. */
+  /**
+   * Reports that the state machine durably holds the accepted snapshot. It applies the later
+   * entries, but is incomplete until {@link #finishRepair}.
+   */
   public void finishSnapshotInstall() {
-    AppliedPosition snapshot = endSnapshotInstall(StateMachineStatus.USABLE);
-    context.isStateDiscarded = false;
+    AppliedPosition snapshot = installingSnapshot;
+    if (snapshot == null) {
+      throw new IllegalStateException("memberId=" + context.memberId + " installs no snapshot");
+    }
+    installingSnapshot = null;
+    context.stateMachineStatus = StateMachineStatus.APPLYING;
+    context.isStateIncomplete = true;
     LogPosition position = snapshot.position();
     if (position.index() > log.getLastIndex()) {
       if (log.getCommitIndex() < log.getLastIndex()) {
@@ -222,20 +219,22 @@ public final class RaftReplica {
       context.reportDiscardedEntries(log.getCommitIndex() + 1);
     }
     log.restoreSnapshot(snapshot);
+    roles.recordSnapshot(position.index());
     scheduleFlush();
   }
 
-  /** Reports an incomplete install. The replica then demands a snapshot from any leader. */
-  public void abortSnapshotInstall() {
-    endSnapshotInstall(StateMachineStatus.SNAPSHOT_REQUIRED);
+  /** Reports that the state machine durably holds all data from before its snapshot. */
+  public void finishRepair() {
+    context.isStateIncomplete = false;
+    scheduleFlush();
   }
 
   /**
    * Reports that the state machine cannot be read. The replica stops leading and applying, and
-   * demands a snapshot, but still votes and acknowledges. No install may be running.
+   * demands a snapshot, but still votes and acknowledges. A running install ends.
    */
   public void suspendStateMachine() {
-    context.isStateDiscarded = false;
+    installingSnapshot = null;
     context.stateMachineStatus = StateMachineStatus.SNAPSHOT_REQUIRED;
     roles.abandonRole();
     scheduleFlush();
@@ -243,7 +242,7 @@ public final class RaftReplica {
 
   /** Reverses {@link #suspendStateMachine} for a state machine that has proved intact. */
   public void resumeStateMachine() {
-    context.stateMachineStatus = StateMachineStatus.USABLE;
+    context.stateMachineStatus = StateMachineStatus.APPLYING;
     scheduleFlush();
   }
 
@@ -360,7 +359,16 @@ public final class RaftReplica {
     return context.admission.isRecovering();
   }
 
-  /** Returns false during a snapshot install, and after an incomplete one. */
+  /**
+   * Returns a committed index that a majority of the voters has held beside complete states. The
+   * store must keep all later entries, also after a restart, when this index starts at 0. A member
+   * that holds this index therefore never needs a snapshot. See journal/repair-in-place.md.
+   */
+  public long getSecuredIndex() {
+    return context.securedIndex;
+  }
+
+  /** Returns whether the state machine is complete, so that it may serve requests. */
   public boolean isStateMachineUsable() {
     return context.isStateMachineUsable();
   }
@@ -410,16 +418,6 @@ public final class RaftReplica {
           }
           isStoreAligned = true;
         });
-  }
-
-  private AppliedPosition endSnapshotInstall(StateMachineStatus status) {
-    AppliedPosition snapshot = installingSnapshot;
-    if (snapshot == null) {
-      throw new IllegalStateException("memberId=" + context.memberId + " installs no snapshot");
-    }
-    installingSnapshot = null;
-    context.stateMachineStatus = status;
-    return snapshot;
   }
 
   private void scheduleFlush() {

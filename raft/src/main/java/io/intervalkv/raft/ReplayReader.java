@@ -48,7 +48,7 @@ final class ReplayReader {
    * one. The replays of other replicas wait for that.
    */
   void releaseUnusedEntries() {
-    boolean isStopped = context.isClosed || !context.isStateMachineUsable();
+    boolean isStopped = context.isClosed || !context.canApplyEntries();
     if (phase == Phase.WAITING && isStopped) {
       phase = Phase.IDLE;
       limiter.cancelRequest(readTask);

@@ -17,13 +17,16 @@ final class ReplicaContext {
 
   StateMachineStatus stateMachineStatus;
 
-  /** Whether an install has deleted an intact state machine, and none has replaced it yet. */
-  boolean isStateDiscarded;
+  /** Whether the state machine lacks data from before its snapshot. It still applies entries. */
+  boolean isStateIncomplete;
+
+  /** See {@link RaftReplica#getSecuredIndex}. */
+  long securedIndex;
 
   boolean isClosed;
 
   enum StateMachineStatus {
-    USABLE,
+    APPLYING,
     INSTALLING_SNAPSHOT,
     SNAPSHOT_REQUIRED
   }
@@ -45,11 +48,11 @@ final class ReplicaContext {
     termState = new TermState(store, startup.log().hardState(), flushScheduler);
     admission = new LocalAdmission(memberId, log, termState, token);
     quorumRules = new QuorumRules(log);
-    isStateDiscarded = startup.isStateDiscarded();
+    isStateIncomplete = startup.isStateIncomplete();
     stateMachineStatus =
         startup.isSnapshotRequired()
             ? StateMachineStatus.SNAPSHOT_REQUIRED
-            : StateMachineStatus.USABLE;
+            : StateMachineStatus.APPLYING;
   }
 
   long getTerm() {
@@ -70,8 +73,12 @@ final class ReplicaContext {
     }
   }
 
+  boolean canApplyEntries() {
+    return stateMachineStatus == StateMachineStatus.APPLYING;
+  }
+
   boolean isStateMachineUsable() {
-    return stateMachineStatus == StateMachineStatus.USABLE;
+    return canApplyEntries() && !isStateIncomplete;
   }
 
   boolean isVoter(int id) {

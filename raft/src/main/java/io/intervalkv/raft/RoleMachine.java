@@ -8,7 +8,6 @@ import io.intervalkv.raft.RaftMessage.HeartbeatResponse;
 import io.intervalkv.raft.RaftMessage.TimeoutNow;
 import io.intervalkv.raft.RaftMessage.VoteRequest;
 import io.intervalkv.raft.RaftMessage.VoteResponse;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,14 +18,11 @@ import org.jspecify.annotations.Nullable;
  *   <li>follower or candidate to pre-candidate, when the election timer expires;
  *   <li>pre-candidate to candidate to leader, each with a quorum;
  *   <li>follower to candidate, on {@link TimeoutNow};
- *   <li>leader to candidate, if only a unanimous quorum can commit an admission;
  *   <li>any role to follower, on a higher term or on contact with the leader;
  *   <li>leader to follower, without a quorum, after its own removal or in a transfer.
  * </ul>
  */
 final class RoleMachine {
-  /** Each election cancels the snapshots that have not started, which must not starve. */
-  private static final long UNANIMOUS_ELECTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ReplicaContext context;
   private final ElectionTimer electionTimer;
@@ -34,7 +30,6 @@ final class RoleMachine {
   private @Nullable Election election;
   private boolean hasRefusedCandidate;
   private boolean isLastKnownLeader;
-  private long nextUnanimousElectionNanos;
 
   /** Whether the latest pre-vote started while this member followed a leader. */
   private boolean isFirstPreVote;
@@ -82,10 +77,6 @@ final class RoleMachine {
       }
     } else if (leader.isStepDownRequired()) {
       abandonRole();
-    } else if (context.clockNanos >= nextUnanimousElectionNanos
-        && leader.isAdmissionBlockedBySnapshot()) {
-      nextUnanimousElectionNanos = context.clockNanos + UNANIMOUS_ELECTION_INTERVAL_NANOS;
-      startElection(/* isUnanimityRequired= */ true);
     } else {
       leader.expireTransfer();
       if (isHeartbeatDue) {
@@ -117,6 +108,7 @@ final class RoleMachine {
     switch (message) {
       case AppendRequest request -> followLeader(senderId).handleAppend(request);
       case Heartbeat heartbeat -> followLeader(senderId).handleHeartbeat(heartbeat);
+      case RaftMessage.SnapshotOffer offer -> followLeader(senderId).handleOffer(offer);
       case VoteRequest request -> handleVoteRequest(senderId, request);
       case VoteResponse response -> {
         if (election != null) {
@@ -132,7 +124,7 @@ final class RoleMachine {
       }
       case TimeoutNow _ -> {
         if (leader == null && canCampaign()) {
-          startElection(/* isUnanimityRequired= */ false);
+          startElection();
         }
       }
       case AppendResponse response -> {
@@ -153,12 +145,16 @@ final class RoleMachine {
     }
   }
 
-  /** Follows {@code leaderId} in {@code term}, or returns null if that term has ended. */
-  @Nullable Follower acceptLeader(int leaderId, long term) {
-    if (term > context.getTerm()) {
-      enterTerm(term, 0);
+  /** Returns the follower role of this term if its leader's snapshot is needed. */
+  @Nullable Follower findSnapshotReceiver() {
+    return follower != null && getLeaderId() != 0 && follower.needsSnapshot() ? follower : null;
+  }
+
+  /** Records that the log equals that of this term's leader up to {@code committedIndex}. */
+  void recordSnapshot(long committedIndex) {
+    if (follower != null) {
+      follower.recordMatch(committedIndex);
     }
-    return term == context.getTerm() ? followLeader(leaderId) : null;
   }
 
   /** Ends a campaign or leadership without changing the term. */
@@ -302,14 +298,16 @@ final class RoleMachine {
   }
 
   /**
-   * A member that is no voter by its own log, or that needs a snapshot, campaigns once its log has
-   * made it refuse a candidate, which may be unable to win without it. It then leads only until
+   * A member that is no voter by its own log, or whose state is unusable, campaigns once its log
+   * has made it refuse a candidate, which may be unable to win without it. It then leads only until
    * that log is committed or, without a usable state machine, until another voter holds it.
    */
   private boolean canCampaign() {
     return context.log.getEntries().getLastTerm() >= context.termState.getVoteFloorTerm()
         && switch (context.stateMachineStatus) {
-          case USABLE -> hasRefusedCandidate || context.isVoter(context.memberId);
+          case APPLYING ->
+              hasRefusedCandidate
+                  || (context.isVoter(context.memberId) && !context.isStateIncomplete);
           case SNAPSHOT_REQUIRED -> hasRefusedCandidate;
           case INSTALLING_SNAPSHOT -> false;
         };
@@ -331,15 +329,15 @@ final class RoleMachine {
     hasRefusedCandidate = false;
     isFirstPreVote = getLeaderId() != 0;
     electionTimer.restartTimeout();
-    election = new Election(context, /* isPreVote= */ true, /* isUnanimityRequired= */ false);
+    election = new Election(context, /* isPreVote= */ true);
     election.requestVotes();
     concludeElection();
   }
 
-  private void startElection(boolean isUnanimityRequired) {
+  private void startElection() {
     enterTerm(context.getTerm() + 1, context.memberId);
     electionTimer.restartTimeout();
-    Election startedElection = new Election(context, /* isPreVote= */ false, isUnanimityRequired);
+    Election startedElection = new Election(context, /* isPreVote= */ false);
     election = startedElection;
     long term = context.getTerm();
     // The vote must be durable first, or a restart could let this replica lead the term twice.
@@ -358,7 +356,7 @@ final class RoleMachine {
       return;
     }
     if (election.isPreVote()) {
-      startElection(/* isUnanimityRequired= */ false);
+      startElection();
     } else if (context.termState.isDurable()) {
       electionTimer.recordLeaderContact(0);
       isLastKnownLeader = true;

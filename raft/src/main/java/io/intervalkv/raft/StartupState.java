@@ -5,12 +5,12 @@ package io.intervalkv.raft;
  *
  * @param applied the position of the durable state machine; {@link LogPosition#START} with the
  *     initial membership for a new group, or with an empty membership for a joining member
- * @param isSnapshotRequired whether a snapshot install was interrupted; {@code applied} is then the
- *     position before that install
- * @param isStateDiscarded whether an install, and not damage, has made the snapshot necessary
+ * @param isSnapshotRequired whether the state machine is lost; {@code applied} is then its last
+ *     known position
+ * @param isStateIncomplete whether the repair after a snapshot has yet to finish
  */
 public record StartupState(
     AppliedPosition applied,
     RecoveredLog log,
     boolean isSnapshotRequired,
-    boolean isStateDiscarded) {}
+    boolean isStateIncomplete) {}

@@ -37,6 +37,7 @@ final class RandomFaultRun {
     cluster.duplicationRate = drawRate(0.2);
     cluster.longDelayRate = drawRate(0.1);
     cluster.installAbortRate = drawRate(0.5);
+    cluster.repairDurationMillis = random.nextInt(1, 400);
     cluster.maxNetworkDelayMillis = random.nextInt(1, 15);
     cluster.maxDiskDelayMillis = random.nextInt(1, 25);
     cluster.extraDataDelayMillis = random.nextInt(8);
@@ -106,10 +107,7 @@ final class RandomFaultRun {
       case 6, 25 -> replaceDisk(member);
       case 7, 26 -> backupsById.put(member.id, member.disk.createCopy());
       case 8 -> member.saveCheckpoint();
-      case 9 -> {
-        member.saveCheckpoint();
-        member.disk.compactLog();
-      }
+      case 9 -> member.compactLog();
       case 10 -> {
         member.store.isStalled = true;
         cluster.scheduleTask(durationMillis, () -> member.store.isStalled = false);
@@ -234,7 +232,7 @@ final class RandomFaultRun {
       // A member with a lost state machine cannot lead, and one with a lost log cannot vote.
       assertThat(cluster.listMembers())
           .as("members with a damaged disk, in a group without a leader")
-          .filteredOn(member -> member.disk.isRecovering || member.disk.isInstalling)
+          .filteredOn(member -> member.disk.isRecovering || member.disk.isStateLost)
           .hasSizeGreaterThan(toleratedFaultCount);
       return;
     }
@@ -244,6 +242,7 @@ final class RandomFaultRun {
     for (int id : leader.replica.getMembership().listMembers()) {
       cluster.waitUntil(() -> cluster.getMember(id).replica.getAppliedIndex() >= index);
       cluster.waitUntil(() -> !cluster.getMember(id).replica.isRecovering());
+      cluster.waitUntil(() -> cluster.getMember(id).replica.isStateMachineUsable());
     }
     hasProgressed = true;
   }

@@ -123,7 +123,7 @@ class RecoveryModeTest {
     SimulatedDisk oldDisk = leader.disk.createCopy();
     long index = commitWithout(thirdMember);
     cluster.restartInRecoveryMode(leader, oldDisk);
-    follower.disk.isInstalling = true;
+    follower.disk.isStateLost = true;
     SimulatedMember holder = cluster.restartMember(follower);
     cluster.waitUntilApplied(thirdMember, index);
     cluster.waitUntilApplied(holder, index);

@@ -7,9 +7,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One voter is admitted, and installs a snapshot throughout each test. */
+/** One voter is admitted, and repairs its state after a snapshot throughout each test. */
 class RestartDuringInstallTest {
   private final SimulatedCluster cluster = new SimulatedCluster(3);
   private final SimulatedMember leader = cluster.waitForLeader();
@@ -27,11 +26,10 @@ class RestartDuringInstallTest {
     cluster.waitUntilApplied(receiver, cluster.proposeCommands(leader, 2, 4));
     cluster.isolateMember(receiver.id);
     cluster.waitUntilApplied(leader, cluster.proposeCommands(leader, 12, 36));
-    leader.saveCheckpoint();
-    leader.disk.compactLog();
-    cluster.installDurationMillis = 3_600_000;
+    leader.compactLogAfterHeartbeats();
+    cluster.repairDurationMillis = 3_600_000;
     cluster.unblockLinks();
-    cluster.waitUntil(() -> receiver.disk.isInstalling);
+    cluster.waitUntil(() -> receiver.disk.isIncomplete);
     assertThat(receiver.replica.isRecovering()).isFalse();
   }
 
@@ -42,18 +40,34 @@ class RestartDuringInstallTest {
 
     commitAfterAdmission(restarted);
 
-    assertThat(receiver.disk.isInstalling).isTrue();
+    assertThat(receiver.disk.isIncomplete).isTrue();
   }
 
   @Test
-  void hasNoAppendQuorumOfTheLeaderAndTheReceiver() {
-    assertThat(leader.replica.hasAppendQuorum()).isTrue();
-
+  void commitsWithTheLeaderAndTheReceiver() {
     cluster.crashMember(follower, 0);
     cluster.runFor(5_000);
 
+    assertThat(leader.replica.hasAppendQuorum()).isTrue();
+    cluster.waitUntilApplied(receiver, cluster.proposeCommands(leader, 1, 4));
+  }
+
+  /** Such commits are not secured, so both members would have to retain them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hasNoAppendQuorumWithTheReceiverOnAFullDisk(boolean isLeaderFull) {
+    (isLeaderFull ? leader : receiver).canRetainEntries = false;
+    cluster.waitUntilApplied(receiver, cluster.proposeCommands(leader, 1, 4));
+    cluster.crashMember(follower, 0);
+    cluster.runFor(1_000);
+    long index = cluster.proposeCommands(leader, 1, 4);
+    cluster.runFor(4_000);
+
     assertThat(leader.replica.isAcceptingProposals()).isTrue();
     assertThat(leader.replica.hasAppendQuorum()).isFalse();
+    assertThat(leader.replica.getCommitIndex()).isLessThan(index);
+    cluster.repairDurationMillis = 0;
+    cluster.waitUntilApplied(receiver, index);
   }
 
   /** The second restart occurs in a later term than the start of the snapshot. */
@@ -63,7 +77,7 @@ class RestartDuringInstallTest {
 
     commitAfterAdmission(cluster.restartMember(cluster.getMember(follower.id)));
 
-    assertThat(receiver.disk.isInstalling).isTrue();
+    assertThat(receiver.disk.isIncomplete).isTrue();
   }
 
   @Test
@@ -77,7 +91,6 @@ class RestartDuringInstallTest {
     assertThat(commitAfterAdmission(restarted)).isGreaterThan(index);
   }
 
-  /** The receiver lacks the clone's admission, so only its vote floor fences the original. */
   @Test
   void formsNoQuorumOfAClonedProcessAndTheReceiver() {
     commitAfterAdmission(cluster.duplicateMember(follower, follower.disk.createCopy()));
@@ -106,9 +119,6 @@ class RestartDuringInstallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the election of all voters times out before the receiver's vote is durable",
-      withExceptions = AssertionError.class)
   void commitsSoonAfterARestartBesideASlowReceiver() {
     receiver.store.extraSyncDelayMillis = 300;
 
@@ -121,9 +131,6 @@ class RestartDuringInstallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each admitted majority includes the receiver, and the dead voter cannot vote",
-      withExceptions = AssertionError.class)
   void commitsAfterARestartOfOneOfFiveVotersBesideADeadOne() {
     assertFiveVotersCommitAfterRestart(/* isOneVoterDead= */ true);
   }

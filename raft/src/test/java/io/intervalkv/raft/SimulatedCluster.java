@@ -51,6 +51,7 @@ final class SimulatedCluster {
   int minDiskDelayMillis = 1;
   int extraDataDelayMillis;
   int installDurationMillis = INSTALL_DURATION_MILLIS;
+  int repairDurationMillis = INSTALL_DURATION_MILLIS;
   int installCount;
   int recoveryCount;
   long nowMillis;
@@ -103,7 +104,7 @@ final class SimulatedCluster {
 
   /** An admitted process that keeps running is no fault once its successor is admitted. */
   boolean isFaulty(SimulatedMember member) {
-    return member.disk.isRecovering || contestedIds.get(member.id);
+    return member.disk.isRecovering || member.disk.isRepairingLoss || contestedIds.get(member.id);
   }
 
   boolean hasDuplicate(int id) {

@@ -23,10 +23,16 @@ final class SimulatedDisk {
   /** Whether the host knows of the loss. */
   boolean isLost;
 
-  boolean isInstalling;
+  boolean isStateLost;
 
-  /** False if a test has set {@link #isInstalling} to model a damaged state. */
-  boolean isStateDiscarded;
+  /** Whether the repair after a snapshot has yet to finish. */
+  boolean isIncomplete;
+
+  /** Whether a process was admitted on a lost disk, and its repair has yet to finish. */
+  boolean isRepairingLoss;
+
+  /** The term of the entry before the first one. */
+  long baseTerm;
 
   SimulatedDisk(Membership membership) {
     applied = new AppliedPosition(LogPosition.START, membership);
@@ -40,8 +46,10 @@ final class SimulatedDisk {
     copy.applied = applied;
     copy.stateHash = stateHash;
     copy.isRecovering = isRecovering;
-    copy.isInstalling = isInstalling;
-    copy.isStateDiscarded = isStateDiscarded;
+    copy.isStateLost = isStateLost;
+    copy.isIncomplete = isIncomplete;
+    copy.isRepairingLoss = isRepairingLoss;
+    copy.baseTerm = baseTerm;
     copy.diskId = diskId;
     copy.isLost = isLost;
     return copy;
@@ -52,9 +60,16 @@ final class SimulatedDisk {
     return Math.max(lastIndex, applied.position().index());
   }
 
-  /** Discards the entries that the durable state machine includes. */
-  void compactLog() {
-    entries.headMap(applied.position().index()).clear();
+  /** Discards the entries through {@code maxIndex} that the durable state machine includes. */
+  void compactLog(long maxIndex) {
+    long endIndex = Math.min(maxIndex + 1, applied.position().index());
+    while (!entries.isEmpty() && entries.firstKey() < endIndex) {
+      baseTerm = entries.pollFirstEntry().getValue().term();
+    }
+  }
+
+  LogPosition getBasePosition() {
+    return new LogPosition(entries.isEmpty() ? lastIndex : entries.firstKey() - 1, baseTerm);
   }
 
   StartupState readStartupState() {
@@ -68,6 +83,6 @@ final class SimulatedDisk {
             ? new RecoveredLog(hardState, tail)
             : new RecoveredLog(
                 hardState, tail.stream().map(RecoveredLog::removePayload).toList(), false);
-    return new StartupState(applied, log, isInstalling, isStateDiscarded);
+    return new StartupState(applied, log, isStateLost, isIncomplete);
   }
 }

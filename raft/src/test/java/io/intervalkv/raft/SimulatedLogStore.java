@@ -55,6 +55,7 @@ final class SimulatedLogStore implements RaftLogStore {
         () -> {
           disk.entries.clear();
           disk.lastIndex = position.index();
+          disk.baseTerm = position.term();
         });
   }
 
@@ -84,6 +85,11 @@ final class SimulatedLogStore implements RaftLogStore {
             callback.accept(result);
           }
         });
+  }
+
+  @Override
+  public LogPosition getBasePosition() {
+    return disk.getBasePosition();
   }
 
   @Override

@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 
 /** One process of a member: a replica and its host, which checks the contract of the callbacks. */
 final class SimulatedMember implements RaftHost {
+  private static final int POLL_INTERVAL_MILLIS = 5;
+
   final int id;
   final SimulatedDisk disk;
   final SimulatedLogStore store;
@@ -16,10 +18,12 @@ final class SimulatedMember implements RaftHost {
   final List<String> notifications = new ArrayList<>();
   long stateHash;
   int discardCount;
+  boolean isInstalling;
   boolean isAlive = true;
   boolean isApplyBlocked;
   boolean isConnectionFull;
   boolean avoidsLeadership;
+  boolean canRetainEntries = true;
 
   /** Whether another process of the member has run at the same time as this one. */
   boolean hasOverlapped;
@@ -31,6 +35,7 @@ final class SimulatedMember implements RaftHost {
   private long appliedIndex;
   private long readyTerm;
   private boolean isInCallback;
+  private int repairedMillis;
 
   SimulatedMember(SimulatedCluster cluster, int id, SimulatedDisk disk) {
     this.cluster = cluster;
@@ -45,6 +50,7 @@ final class SimulatedMember implements RaftHost {
             id, cluster.settings, this, store, cluster.random.split(), disk.readStartupState());
     disk.diskId = disk.diskId == 0 ? cluster.random.nextLong() : disk.diskId;
     replica.describeDisk(disk.diskId, !disk.isLost);
+    scheduleTask(POLL_INTERVAL_MILLIS, this::advanceRepair);
   }
 
   Credential getAdmittedCredential() {
@@ -67,10 +73,28 @@ final class SimulatedMember implements RaftHost {
 
   /** Makes the state machine durable, possibly ahead of the log. */
   void saveCheckpoint() {
-    if (!disk.isInstalling) {
+    if (!disk.isStateLost && !isInstalling) {
       disk.applied = replica.getAppliedPosition();
       disk.stateHash = stateHash;
     }
+  }
+
+  /** Keeps the entries after the secured index, as every host must. */
+  void compactLog() {
+    saveCheckpoint();
+    disk.compactLog(replica.getSecuredIndex());
+  }
+
+  /** Lets the secured index reach the commit index first, if it can. */
+  void compactLogAfterHeartbeats() {
+    cluster.runFor(
+        (int) (4 * TimeUnit.NANOSECONDS.toMillis(cluster.settings.heartbeatIntervalNanos())));
+    compactLog();
+  }
+
+  @Override
+  public boolean canRetainEntries() {
+    return canRetainEntries;
   }
 
   @Override
@@ -124,7 +148,10 @@ final class SimulatedMember implements RaftHost {
   @Override
   public boolean applyEntry(LogEntry entry) {
     requireTrue(!isInCallback, "nested apply of index", entry.index());
-    requireTrue(!disk.isInstalling, "apply to an unusable state machine of index", entry.index());
+    requireTrue(
+        !disk.isStateLost && !isInstalling,
+        "apply to an unusable state machine of index",
+        entry.index());
     requireTrue(entry.index() == appliedIndex + 1, "apply out of order of index", entry.index());
     requireTrue(readyTerm == 0 || entry.term() == readyTerm, "unreported end of term", readyTerm);
     if (isApplyBlocked) {
@@ -149,6 +176,7 @@ final class SimulatedMember implements RaftHost {
   @Override
   public void onLeaderReady() {
     notifications.add("ready");
+    requireTrue(!disk.isIncomplete, "ready with an incomplete state in term", replica.getTerm());
     requireTrue(readyTerm == 0, "readiness reported twice in term", readyTerm);
     readyTerm = replica.getTerm();
     long appliedTerm = replica.getAppliedPosition().position().term();
@@ -169,6 +197,7 @@ final class SimulatedMember implements RaftHost {
         disk.getCoveredIndex() > committedCountAtStart,
         "recovered without an entry after index",
         committedCountAtStart);
+    disk.isRepairingLoss |= disk.isRecovering && disk.isIncomplete;
     disk.isRecovering = false;
     disk.isLost = false;
     cluster.recoveryCount++;
@@ -187,59 +216,67 @@ final class SimulatedMember implements RaftHost {
         });
   }
 
-  @Override
-  public void startSnapshotTransfer(int memberId) {
-    AppliedPosition snapshot = replica.getAppliedPosition();
-    long snapshotHash = stateHash;
+  /** A repair progresses only while a complete member that has applied as much is connected. */
+  private void advanceRepair() {
+    if (replica.needsSnapshot()) {
+      fetchSnapshot(cluster.getMember(replica.getLeaderId()));
+      return;
+    }
+    if (disk.isIncomplete
+        && !disk.isStateLost
+        && cluster.listOtherMembers(this).stream().anyMatch(this::canRepairFrom)
+        && (repairedMillis += POLL_INTERVAL_MILLIS) >= cluster.repairDurationMillis) {
+      saveCheckpoint();
+      disk.isIncomplete = false;
+      disk.isRepairingLoss = false;
+      replica.finishRepair();
+    }
+    scheduleTask(POLL_INTERVAL_MILLIS, this::advanceRepair);
+  }
+
+  private boolean canFetchFrom(SimulatedMember source) {
+    return source.isAlive
+        && cluster.isConnected(source.id, id)
+        && source.replica.isStateMachineUsable();
+  }
+
+  private boolean canRepairFrom(SimulatedMember source) {
+    return canFetchFrom(source) && source.appliedIndex >= appliedIndex;
+  }
+
+  private void fetchSnapshot(SimulatedMember leader) {
+    boolean isSent = canRepairFrom(leader) && leader.appliedIndex > 0;
+    AppliedPosition snapshot = leader.replica.getAppliedPosition();
+    long snapshotHash = leader.stateHash;
     long term = replica.getTerm();
-    Consumer<Boolean> resultHandler =
-        isInstalled ->
-            scheduleTask(
-                cluster.drawNetworkDelayMillis(),
-                () -> {
-                  if (isInstalled) {
-                    replica.finishSnapshotTransfer(memberId, snapshot.position());
-                  } else {
-                    replica.failSnapshotTransfer(memberId);
-                  }
-                });
-    cluster.scheduleTask(
-        cluster.drawNetworkDelayMillis(),
+    scheduleTask(
+        1 + cluster.drawNetworkDelayMillis(),
         () -> {
-          SimulatedMember target = cluster.getMember(memberId);
-          if (target.isAlive
-              && cluster.isConnected(id, memberId)
-              && target.replica.offerSnapshot(id, term, snapshot)) {
-            target.installSnapshot(snapshot, snapshotHash, resultHandler);
+          isInstalling =
+              isSent
+                  && cluster.random.nextDouble() >= cluster.installAbortRate
+                  && replica.startSnapshotInstall(term, snapshot);
+          if (isInstalling) {
+            scheduleTask(
+                cluster.installDurationMillis, () -> finishInstall(snapshot, snapshotHash));
           } else {
-            resultHandler.accept(false);
+            scheduleTask(POLL_INTERVAL_MILLIS, this::advanceRepair);
           }
         });
   }
 
-  private void installSnapshot(
-      AppliedPosition snapshot, long snapshotHash, Consumer<Boolean> resultHandler) {
-    disk.applied = replica.getAppliedPosition();
-    disk.isInstalling = true;
-    disk.isStateDiscarded = true;
-    cluster.scheduleTask(
-        cluster.installDurationMillis,
-        () -> {
-          boolean isInstalled = isAlive && cluster.random.nextDouble() >= cluster.installAbortRate;
-          if (isInstalled) {
-            disk.applied = snapshot;
-            disk.stateHash = snapshotHash;
-            disk.isInstalling = false;
-            disk.isStateDiscarded = false;
-            stateHash = snapshotHash;
-            appliedIndex = snapshot.position().index();
-            cluster.installCount++;
-            replica.finishSnapshotInstall();
-          } else if (isAlive) {
-            replica.abortSnapshotInstall();
-          }
-          resultHandler.accept(isInstalled);
-        });
+  private void finishInstall(AppliedPosition snapshot, long snapshotHash) {
+    disk.applied = snapshot;
+    disk.stateHash = snapshotHash;
+    disk.isStateLost = false;
+    disk.isIncomplete = true;
+    isInstalling = false;
+    repairedMillis = 0;
+    stateHash = snapshotHash;
+    appliedIndex = snapshot.position().index();
+    cluster.installCount++;
+    replica.finishSnapshotInstall();
+    scheduleTask(POLL_INTERVAL_MILLIS, this::advanceRepair);
   }
 
   private void scheduleTask(int delayMillis, Runnable task) {

@@ -44,28 +44,35 @@ class SnapshotTest {
     long term = leader.replica.getTerm();
     AppliedPosition ahead =
         new AppliedPosition(new LogPosition(50, term), leader.replica.getMembership());
-    assertThat(follower.replica.offerSnapshot(leader.id, term - 1, ahead)).isFalse();
-    assertThat(follower.replica.offerSnapshot(leader.id, term, leader.replica.getAppliedPosition()))
+    cluster.waitUntilApplied(follower, cluster.proposeCommands(leader, 1, 4));
+    long lastIndex = follower.replica.getLastIndex();
+    follower.replica.handleMessage(leader.id, new RaftMessage.SnapshotOffer(term, lastIndex));
+    assertThat(follower.replica.startSnapshotInstall(term, ahead)).isFalse();
+
+    follower.replica.handleMessage(leader.id, new RaftMessage.SnapshotOffer(term, lastIndex + 1));
+    assertThat(follower.replica.startSnapshotInstall(term - 1, ahead)).isFalse();
+    assertThat(follower.replica.startSnapshotInstall(term, leader.replica.getAppliedPosition()))
         .isFalse();
-    assertThat(follower.replica.offerSnapshot(leader.id, term, ahead)).isTrue();
-    assertThat(follower.replica.offerSnapshot(leader.id, term, ahead)).isFalse();
+    assertThat(follower.replica.startSnapshotInstall(term, ahead)).isTrue();
+    assertThat(follower.replica.startSnapshotInstall(term, ahead)).isFalse();
   }
 
   @Test
-  void votesButDoesNotCampaignAfterRestartInMidInstall() {
+  void votesButDoesNotCampaignAfterRestartInMidRepair() {
     long index = compactBeyondFollower();
-    cluster.waitUntil(() -> follower.disk.isInstalling);
+    cluster.repairDurationMillis = 1_000;
+    cluster.waitUntil(() -> follower.disk.isIncomplete);
     cluster.crashMember(leader, 0);
     SimulatedMember restarted = cluster.restartMember(follower);
     assertThat(cluster.waitForLeader().id).isNotEqualTo(follower.id);
     cluster.waitUntilApplied(restarted, index);
+    cluster.waitUntil(restarted.replica::isStateMachineUsable);
     assertThat(restarted.notifications).containsOnly("FOLLOWER", "recovered");
-    assertThat(restarted.replica.isStateMachineUsable()).isTrue();
   }
 
   @Test
   void demandsSnapshotAfterAbortAlthoughItsLogIsCurrent() {
-    follower.disk.isInstalling = true;
+    follower.disk.isStateLost = true;
     SimulatedMember restarted = cluster.restartMember(follower);
     cluster.installAbortRate = 1;
     long index = cluster.proposeCommands(leader, 1, 4);
@@ -121,8 +128,7 @@ class SnapshotTest {
     cluster.isolateMember(follower.id);
     long index = cluster.proposeCommands(leader, 50, 36);
     cluster.waitUntilApplied(leader, index);
-    leader.saveCheckpoint();
-    leader.disk.compactLog();
+    leader.compactLogAfterHeartbeats();
     cluster.unblockLinks();
     return index;
   }

@@ -18,9 +18,8 @@ class StatelessLeaderTest {
     laggingMembers.forEach(member -> cluster.isolateMember(member.id));
     long index = cluster.proposeCommands(firstLeader, 50, 36);
     cluster.waitUntilApplied(firstLeader, index);
-    firstLeader.saveCheckpoint();
-    firstLeader.disk.compactLog();
-    firstLeader.disk.isInstalling = true;
+    firstLeader.compactLogAfterHeartbeats();
+    firstLeader.disk.isStateLost = true;
 
     cluster.isConfirmingDisks = false;
     SimulatedMember statelessMember = cluster.restartMember(firstLeader);

@@ -12,7 +12,6 @@ import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The writes during one copy exceed the log that a replica retains for itself. */
 class CopyUnderLoadTest {
@@ -30,9 +29,6 @@ class CopyUnderLoadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The sender releases the entries that the receiver needs after each snapshot",
-      withExceptions = AssertionError.class)
   void finishesTheCopyFromAnAlmostFullDisk() {
     assertThat(rebuildUnderLoad(/* freeBytes= */ 60L << 20)).isTrue();
   }

@@ -177,7 +177,7 @@ class FailoverTest {
             new StateStoreSettings(defaults.stateStore().writeDelayNanos(), 4 << 10, 32 << 10),
             defaults.failureDetection(),
             defaults.shard(),
-            defaults.snapshot(),
+            defaults.repair(),
             defaults.requestLimits(),
             defaults.maxReplayBytes());
     FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP, tuning);

@@ -6,7 +6,7 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.server.replica.SnapshotSettings;
+import io.intervalkv.server.replica.RepairSettings;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -20,13 +20,12 @@ class HungReceiverTest {
     SimulatedCluster cluster =
         SimulatedCluster.startCluster(
             1,
-            SnapshotProgressTest.createConfiguration(
-                15, SnapshotSettings.DEFAULT.progressTimeout()));
+            SnapshotProgressTest.createConfiguration(15, RepairSettings.DEFAULT.progressTimeout()));
     writeValues(cluster);
     SimulatedNode firstReceiver = cluster.getNodes().getFirst();
     firstReceiver.wipeDisk();
     firstReceiver.start();
-    cluster.waitUntil("a snapshot", () -> cluster.getServerEventCount("snapshots_installed") > 0);
+    cluster.waitUntil("a snapshot", () -> cluster.getServerEventCount("repairs_finished") > 0);
     firstReceiver.getMachine().setDiskLatencyNanos(Duration.ofHours(1).toNanos());
 
     SimulatedNode secondReceiver = cluster.getNodes().getLast();

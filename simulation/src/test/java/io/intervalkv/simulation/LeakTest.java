@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
-import io.intervalkv.server.replica.SnapshotSettings;
+import io.intervalkv.server.replica.RepairSettings;
 import io.intervalkv.simulation.check.LeakChecker;
 import io.intervalkv.simulation.check.PlacementConvergence;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -56,8 +56,7 @@ class LeakTest extends ScriptedClusterFixture {
     SimulatedCluster shortLogCluster =
         SimulatedCluster.startCluster(
             1,
-            SnapshotProgressTest.createConfiguration(
-                3, SnapshotSettings.DEFAULT.progressTimeout()));
+            SnapshotProgressTest.createConfiguration(3, RepairSettings.DEFAULT.progressTimeout()));
     HungReceiverTest.writeValues(shortLogCluster);
     SimulatedNode receiver = shortLogCluster.getNodes().getFirst();
     receiver.wipeDisk();

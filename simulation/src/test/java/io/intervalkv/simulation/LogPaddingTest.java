@@ -31,7 +31,7 @@ class LogPaddingTest {
             defaults.stateStore(),
             defaults.failureDetection(),
             defaults.shard(),
-            defaults.snapshot(),
+            defaults.repair(),
             defaults.requestLimits(),
             MAX_REPLAY_BYTES);
     Duration latency = Duration.ofNanos(10_000);

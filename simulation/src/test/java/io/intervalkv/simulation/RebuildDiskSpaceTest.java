@@ -14,7 +14,6 @@ import io.intervalkv.storage.engine.KeySpace;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica is rebuilt from a snapshot that takes 8 s. Times are simulated. */
 class RebuildDiskSpaceTest {
@@ -125,9 +124,6 @@ class RebuildDiskSpaceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The snapshot of a voter ignores the free space",
-      withExceptions = AssertionError.class)
   void storesNoSnapshotOnTheFullDiskOfAReturningVoter() {
     SimulatedNode voter = startSnapshotOfVoter();
     voter.getDisk().engines().forEach(engine -> engine.setDiskSpace(new DiskSpace(0, DISK_BYTES)));

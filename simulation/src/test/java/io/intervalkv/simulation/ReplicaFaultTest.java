@@ -164,7 +164,7 @@ class ReplicaFaultTest {
         defaults.stateStore(),
         defaults.failureDetection(),
         defaults.shard(),
-        defaults.snapshot(),
+        defaults.repair(),
         defaults.requestLimits(),
         1 << 20);
   }

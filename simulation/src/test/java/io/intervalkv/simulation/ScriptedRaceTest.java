@@ -13,6 +13,7 @@ import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.server.replica.RepairSettings;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -231,30 +232,33 @@ class ScriptedRaceTest extends ScriptedClusterFixture {
         cluster.getNodes().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
     follower.wipeDisk();
     writeBeyondLogRetention();
-    Set<Long> transferIds = new TreeSet<>();
-    FrameRule offers =
+    cluster.getScheduler().advanceTime(RepairSettings.DEFAULT.absenceTimeout());
+    writeBeyondLogRetention();
+    Set<Long> queryIds = new TreeSet<>();
+    FrameRule chunks =
         cluster
             .getNetwork()
             .holdFrames(
                 frame ->
-                    frame.message() instanceof PeerFrame.SnapshotOffer offer
-                        && offer.shardId() == 1);
+                    (frame.message() instanceof PeerFrame.RepairData data && data.shardId() == 1)
+                        || frame.message() instanceof PeerFrame.RepairStatus);
     cluster
         .getNetwork()
         .addObserver(
             frame -> {
-              if (frame.message() instanceof PeerFrame.SnapshotOffer offer
-                  && offer.shardId() == 1) {
-                transferIds.add(offer.transferId());
+              if (frame.message() instanceof PeerFrame.RepairRequest request
+                  && request.shardId() == 1
+                  && request.query().isSnapshotQuery()) {
+                queryIds.add(request.queryId());
               }
             });
     follower.start();
-    cluster.waitUntil("a snapshot offer", () -> !transferIds.isEmpty());
+    cluster.waitUntil("a snapshot query", () -> !queryIds.isEmpty());
     writeBeyondLogRetention();
-    offers.releaseFrames();
+    chunks.releaseFrames();
 
     new ReplicaComparator(cluster).waitForConvergence();
-    assertThat(transferIds).hasSize(1);
+    assertThat(queryIds).hasSize(1);
   }
 
   private void writeBeyondLogRetention() {

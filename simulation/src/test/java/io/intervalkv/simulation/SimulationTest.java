@@ -117,7 +117,8 @@ class SimulationTest {
                 "server.replicas_resumed",
                 "server.restored_votes",
                 "server.state_rewrites",
-                "server.snapshots_installed"))
+                "server.repairs_finished",
+                "server.repair_steps_failed"))
         .allSatisfy(
             counterName ->
                 assertThat(report.getEventCount(counterName)).as(counterName).isPositive());

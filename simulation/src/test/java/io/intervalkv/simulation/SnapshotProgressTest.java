@@ -9,7 +9,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.raft.RaftSettings;
 import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.node.NodeTuning;
-import io.intervalkv.server.replica.SnapshotSettings;
+import io.intervalkv.server.replica.RepairSettings;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -22,10 +22,8 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** One of five replicas gets a snapshot that takes 8 s. Times are simulated. */
+/** One of five replicas gets a snapshot, and its repair takes 8 s. Times are simulated. */
 class SnapshotProgressTest {
   private static final int VALUE_BYTES = 2 << 10;
   private static final int KEY_COUNT = 128;
@@ -54,14 +52,15 @@ class SnapshotProgressTest {
             defaults.stateStore(),
             defaults.failureDetection(),
             defaults.shard(),
-            new SnapshotSettings(
+            new RepairSettings(
                 2,
                 4 << 10,
                 4,
                 Duration.ofMillis(500),
                 TIMEOUT,
                 progressTimeout,
-                SnapshotSettings.DEFAULT.spaceRetryDelay()),
+                /* absenceTimeout= */ Duration.ofSeconds(1),
+                RepairSettings.DEFAULT.spaceRetryDelay()),
             defaults.requestLimits(),
             /* maxReplayBytes= */ 16 << 10);
     return new ClusterConfiguration(
@@ -81,7 +80,7 @@ class SnapshotProgressTest {
     receiver.wipeDisk();
     receiver.start();
     cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
-    assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
+    assertThat(cluster.getServerEventCount("repairs_finished")).isZero();
   }
 
   /** The writes during the snapshot exceed the log that a replica retains for itself. */
@@ -121,7 +120,7 @@ class SnapshotProgressTest {
     engine.setDiskSpace(new DiskSpace(200L << 20, 1200L << 20));
     cluster.waitUntil("the deletion", () -> !engine.hasPredecessor());
 
-    assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
+    assertThat(cluster.getServerEventCount("repairs_finished")).isZero();
   }
 
   @Test
@@ -139,7 +138,7 @@ class SnapshotProgressTest {
   }
 
   @Test
-  void getsSnapshotOfNextLeaderIfSenderIsLost() {
+  void needsOneSnapshotAlthoughItsSenderIsLost() {
     sender.loseMachine();
 
     cluster.waitUntil("the recovery", receiver::isRecovered);
@@ -147,26 +146,16 @@ class SnapshotProgressTest {
     assertThat(cluster.getServerEventCount("snapshots_installed")).isOne();
   }
 
-  /** The other voters yield above the reserve of about 300 MiB, and the sender below it. */
-  @ParameterizedTest
-  @CsvSource({"1000,true,true", "320,true,false", "60,false,false"})
-  void retainsTheLogOnlyWithFreeSpace(
-      long freeMebibytes, boolean isRetainedBySender, boolean isRetainedByOthers) {
+  @Test
+  void retainsNoLogForTheRepair() {
     writeValues(200, Duration.ofMillis(2));
-    DiskSpace space = new DiskSpace(freeMebibytes << 20, 1200L << 20);
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.getDisk().engines().getFirst().setDiskSpace(space);
-    }
     cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
 
-    assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
+    assertThat(cluster.getServerEventCount("repairs_finished")).isZero();
     for (SimulatedNode node : cluster.getNodes()) {
-      if (!node.equals(receiver)) {
-        long logBytes = LogSpaceTest.measureBytes(node.getDisk().logDirectories().getFirst());
-        assertThat(logBytes > 200 * VALUE_BYTES)
-            .as("%s has logBytes=%d", node, logBytes)
-            .isEqualTo(node.equals(sender) ? isRetainedBySender : isRetainedByOthers);
-      }
+      assertThat(LogSpaceTest.measureBytes(node.getDisk().logDirectories().getFirst()))
+          .as("the log of %s", node)
+          .isLessThan(200 * VALUE_BYTES);
     }
     cluster.waitUntil("the recovery", receiver::isRecovered);
     new ReplicaComparator(cluster).waitForConvergence();

@@ -161,6 +161,7 @@ final class ClusterDiagnosis {
     return switch (role) {
       case CANDIDATE -> "knows no leader of";
       case RECOVERING -> "does not vote yet in";
+      case REPAIRING -> "is receiving the missing rows of";
       case DAMAGED -> "is repairing its damaged state of";
       case LAGGING -> "lags behind the leaders of";
       case LEADER -> "has a stalled log, or a broken link to another replica, as the leader of";

@@ -149,7 +149,18 @@ class StatusTextTest {
   }
 
   @Test
-  void isNotServingBesideADeadReplicaAndASnapshotInstall() {
+  void commitsBesideADeadReplicaAndOneUnderRepair() {
+    stoppedNodeIds.add(2);
+    rolesByNodeId.put(3, ReplicaDetails.Role.REPAIRING);
+
+    assertThat(createStatus().getShardHealth())
+        .filteredOn(shard -> shard.leaderNodeId().isPresent())
+        .allMatch(shard -> shard.isServing());
+    assertThat(formatLines()).anyMatch(line -> line.contains("is receiving the missing rows of"));
+  }
+
+  @Test
+  void isNotServingBesideADeadReplicaAndARecoveringOne() {
     stoppedNodeIds.add(2);
     rolesByNodeId.put(3, ReplicaDetails.Role.RECOVERING);
 

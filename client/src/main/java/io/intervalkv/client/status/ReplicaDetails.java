@@ -38,7 +38,9 @@ public record ReplicaDetails(
     /** Votes and knows a leader, but is seconds behind it, or has not caught up since its start. */
     LAGGING,
     /** Has met a checksum error in its state, and serves nothing until that is repaired. */
-    DAMAGED;
+    DAMAGED,
+    /** Votes and stores new entries, but serves nothing until it has received its missing rows. */
+    REPAIRING;
 
     /** Returns whether the replica could take part in a commit at once. */
     public boolean isHealthy() {

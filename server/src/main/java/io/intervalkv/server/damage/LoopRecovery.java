@@ -71,7 +71,7 @@ public final class LoopRecovery implements RecoveryHost {
     record.flushedPositions.keySet().retainAll(replicas.keySet());
     replicas.forEach(
         (shardId, replica) -> {
-          if (!replica.isInstallInterrupted()) {
+          if (!replica.isSnapshotRequired()) {
             // An old state that the log brings up to date must pass the check of the next start.
             record.flushedPositions.remove(shardId);
           }
@@ -108,7 +108,7 @@ public final class LoopRecovery implements RecoveryHost {
         || recorded == null
         || getReplicaCount() == 1
         || recorded.position().index() < Math.max(baseIndex, position.index() + 1)
-        || (position.index() >= baseIndex && !replica.isInstallInterrupted())) {
+        || (position.index() >= baseIndex && !replica.isSnapshotRequired())) {
       return position;
     }
     LOGGER.error(

@@ -130,14 +130,13 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
     reserveBytes = computeReserveBytes(space.sizeBytes(), loopCount, bytesPerSecond);
     // The chunks in memtables do not use the disk yet.
     long unflushedBytes = Math.min(loopCount * MIN_LOOP_BYTES, space.sizeBytes() / 8);
-    // A copy relieves a full disk, so its sender may use a part of the reserve, but stays above the
-    // half at which transactions fail.
+    // A repair restores the fault tolerance of its shard, so it may use a part of the reserve.
     environment
-        .getSnapshotScheduler()
         .getCopySpaceBudget()
         .setRemainingBytes(
             (space.freeBytes() - reserveBytes - unflushedBytes) / loopCount,
-            (space.freeBytes() - reserveBytes / 4 * 3) / loopCount);
+            (space.freeBytes() - reserveBytes / 4 * 3) / loopCount,
+            (space.freeBytes() - reserveBytes / 4) / loopCount);
     if (space.freeBytes() >= reserveBytes) {
       return;
     }

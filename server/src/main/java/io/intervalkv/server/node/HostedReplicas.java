@@ -97,7 +97,7 @@ final class HostedReplicas {
             environment,
             new ReplicaDriver.Settings(
                 tuning.limitRaftBuffers(nodeReplicaCount),
-                tuning.snapshot(),
+                tuning.repair(),
                 tuning.failureDetection()),
             foundingMap.getShard(shardId),
             storage.openReplica(shard),

@@ -26,9 +26,10 @@ import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
 import io.intervalkv.server.peer.TickTimer;
+import io.intervalkv.server.replica.CopySpaceBudget;
+import io.intervalkv.server.replica.RepairPacer;
 import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
-import io.intervalkv.server.replica.SnapshotScheduler;
 import io.intervalkv.server.request.RequestDispatcher;
 import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.shard.ShardContext;
@@ -59,7 +60,8 @@ final class LoopRuntime
   private final LoopSampler sampler;
   private final RestartCheck restartCheck;
   private final ShardRouter router;
-  private final SnapshotScheduler snapshotScheduler;
+  private final RepairPacer repairPacer;
+  private final CopySpaceBudget copySpaceBudget = new CopySpaceBudget();
   private final HostedReplicas hostedReplicas;
   private final List<ReplicaDriver> replicas;
   private final HealthReporter healthReporter;
@@ -120,8 +122,8 @@ final class LoopRuntime
     this.participantMonitor =
         new ParticipantMonitor(loop, tuning.requestLimits().maxUnansweredBytes() / 4);
     peerMonitor.setVoteBudgetBytes(tuning.requestLimits().maxUnansweredBytes());
-    this.snapshotScheduler =
-        new SnapshotScheduler(tuning.snapshot(), tuning.membership().snapshotBytesPerSecond());
+    this.repairPacer =
+        new RepairPacer(tuning.repair(), tuning.membership().snapshotBytesPerSecond());
     this.hostedReplicas =
         new HostedReplicas(
             this, tuning, cluster.founding().map(), storage, resources.admissionHistories());
@@ -139,7 +141,7 @@ final class LoopRuntime
             map,
             Endpoints.getNodeId(endpoint),
             () -> restartCheck.getUncheckedCount() == 0 && storage.hasCompleteStates(),
-            snapshotScheduler.getCopySpaceBudget()::isExhaustedAfterChunk);
+            copySpaceBudget::isExhaustedAfterChunk);
     this.refusalReporter =
         new RefusalReporter(
             this,
@@ -192,7 +194,7 @@ final class LoopRuntime
     if (restartCheck.getUncheckedCount() > 0) {
       peerMonitor.getTickTimer().recordActivity();
     }
-    snapshotScheduler.tick(nowNanos);
+
     healthReporter.tick(nowNanos);
     refusalReporter.tick(nowNanos);
     damageMonitor.tick(nowNanos);
@@ -387,8 +389,13 @@ final class LoopRuntime
   }
 
   @Override
-  public SnapshotScheduler getSnapshotScheduler() {
-    return snapshotScheduler;
+  public RepairPacer getRepairPacer() {
+    return repairPacer;
+  }
+
+  @Override
+  public CopySpaceBudget getCopySpaceBudget() {
+    return copySpaceBudget;
   }
 
   @Override

@@ -3,7 +3,7 @@ package io.intervalkv.server.node;
 import io.intervalkv.raft.RaftSettings;
 import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.peer.FailureDetectionSettings;
-import io.intervalkv.server.replica.SnapshotSettings;
+import io.intervalkv.server.replica.RepairSettings;
 import io.intervalkv.server.request.RequestLimits;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.storage.state.StateStoreSettings;
@@ -25,7 +25,7 @@ public record NodeTuning(
     StateStoreSettings stateStore,
     FailureDetectionSettings failureDetection,
     ShardSettings shard,
-    SnapshotSettings snapshot,
+    RepairSettings repair,
     RequestLimits requestLimits,
     long maxReplayBytes,
     Duration slowThreshold,
@@ -40,7 +40,7 @@ public record NodeTuning(
           StateStoreSettings.DEFAULT,
           FailureDetectionSettings.DEFAULT,
           ShardSettings.DEFAULT,
-          SnapshotSettings.DEFAULT,
+          RepairSettings.DEFAULT,
           RequestLimits.DEFAULT,
           128L << 20);
 
@@ -58,7 +58,7 @@ public record NodeTuning(
       StateStoreSettings stateStore,
       FailureDetectionSettings failureDetection,
       ShardSettings shard,
-      SnapshotSettings snapshot,
+      RepairSettings repair,
       RequestLimits requestLimits,
       long maxReplayBytes) {
     this(
@@ -67,7 +67,7 @@ public record NodeTuning(
         stateStore,
         failureDetection,
         shard,
-        snapshot,
+        repair,
         requestLimits,
         maxReplayBytes,
         SlowLog.DEFAULT_THRESHOLD,
@@ -82,7 +82,7 @@ public record NodeTuning(
         stateStore,
         failureDetection,
         shard,
-        snapshot,
+        repair,
         requestLimits,
         maxReplayBytes,
         newThreshold,
@@ -97,7 +97,7 @@ public record NodeTuning(
         stateStore,
         failureDetection,
         shard,
-        snapshot,
+        repair,
         newRequestLimits,
         maxReplayBytes,
         slowThreshold,
@@ -112,7 +112,7 @@ public record NodeTuning(
         stateStore,
         failureDetection,
         shard,
-        snapshot,
+        repair,
         requestLimits,
         maxReplayBytes,
         slowThreshold,

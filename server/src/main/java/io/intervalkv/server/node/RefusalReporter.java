@@ -55,7 +55,7 @@ final class RefusalReporter {
     wasDiskHung = isDiskHung;
     if ((isDiskHung
             || isBlockedByDamage.getAsBoolean()
-            || environment.getSnapshotScheduler().getCopySpaceBudget().isRefusing(nowNanos))
+            || environment.getCopySpaceBudget().isRefusing(nowNanos))
         && reporter.sendReport(
             new Request.RefuseReplicas(Endpoints.getNodeId(environment.getEndpoint())))) {
       nextReportNanos = nowNanos + INTERVAL_NANOS;

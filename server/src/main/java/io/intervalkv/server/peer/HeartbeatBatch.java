@@ -116,8 +116,11 @@ final class HeartbeatBatch {
   }
 
   private static long countBulkBytes(PeerFrame.ShardFrame frame) {
-    if (frame instanceof PeerFrame.SnapshotData data) {
-      return data.chunk().data().length;
+    if (frame instanceof PeerFrame.RepairData chunk) {
+      return chunk.data().length;
+    }
+    if (frame instanceof PeerFrame.RepairRequest repair) {
+      return repair.query().data().length;
     }
     long sizeBytes = 0;
     if (frame instanceof PeerFrame.RaftFrame raftFrame

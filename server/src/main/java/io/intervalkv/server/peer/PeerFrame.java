@@ -9,7 +9,7 @@ import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.statemachine.LeaderState;
-import io.intervalkv.storage.state.SnapshotChunk;
+import io.intervalkv.storage.state.RepairQuery;
 import io.intervalkv.storage.wal.DurablePosition;
 import java.util.List;
 
@@ -119,59 +119,63 @@ public sealed interface PeerFrame extends Encodable {
   }
 
   /**
-   * Starts a snapshot transfer, or asks for its status; answered with {@link SnapshotAck}.
-   *
-   * @param transferId increases with each transfer that the leader of {@code term} starts
+   * Asks a complete replica for a snapshot, or for the differences in one range. It replaces the
+   * sender's previous query, and is answered with {@link RepairData}.
    */
-  record SnapshotOffer(int shardId, long term, long transferId, AppliedPosition position)
+  record RepairRequest(int shardId, long queryId, RepairQuery query) implements ShardFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writeRepairHeader(3, shardId, queryId, writer);
+      writer.writeBytes(query.data());
+      writer.writeVarLong(query.minIndex());
+    }
+  }
+
+  /**
+   * One chunk of the answer to a {@link RepairRequest}. Chunk numbers start at 0.
+   *
+   * @param position that of the sender's state in the whole answer
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record RepairData(
+      int shardId,
+      long queryId,
+      int chunkNumber,
+      AppliedPosition position,
+      byte[] data,
+      boolean isLast)
       implements ShardFrame {
     @Override
     public void encode(BinaryWriter writer) {
-      writeSnapshotHeader(3, shardId, term, transferId, writer);
+      writeRepairHeader(4, shardId, queryId, writer);
+      writer.writeVarLong(chunkNumber);
       writer.writeVarLong(position.position().index());
       writer.writeVarLong(position.position().term());
       writer.writeBytes(position.membership().encodeToBytes());
+      writer.writeBytes(data);
+      writer.writeBoolean(isLast);
     }
   }
 
-  /** One chunk of an accepted snapshot. Chunk numbers start at 0. */
-  record SnapshotData(int shardId, long term, long transferId, int chunkNumber, SnapshotChunk chunk)
+  /** Advances the window of an answer, and may ask for a {@link RepairStatus}. */
+  record RepairCredit(int shardId, long queryId, int writtenChunkCount, boolean isStatusRequested)
       implements ShardFrame {
     @Override
     public void encode(BinaryWriter writer) {
-      writeSnapshotHeader(4, shardId, term, transferId, writer);
-      writer.writeVarLong(chunkNumber);
-      writer.writeBytes(chunk.data());
-      writer.writeBoolean(chunk.isLast());
-    }
-  }
-
-  /** Reports the progress of a snapshot transfer to its sender. */
-  record SnapshotAck(int shardId, long term, long transferId, Status status, int writtenChunkCount)
-      implements ShardFrame {
-    /** The ordinals are part of the wire format. */
-    public enum Status {
-      RECEIVING,
-      /** The receiver durably holds the snapshot, or a log that covers it. */
-      COMPLETE,
-      REFUSED
-    }
-
-    @Override
-    public void encode(BinaryWriter writer) {
-      writeSnapshotHeader(5, shardId, term, transferId, writer);
-      writer.writeEnum(status);
+      writeRepairHeader(5, shardId, queryId, writer);
       writer.writeVarLong(writtenChunkCount);
+      writer.writeBoolean(isStatusRequested);
     }
   }
 
-  /** Asks a voter to retain the entries after {@code index}, for the receiver of a snapshot. */
-  record RetentionRequest(int shardId, long index) implements ShardFrame {
+  /** Follows the chunks that it counts. Unless {@code isAnswering}, no further chunk follows. */
+  record RepairStatus(int shardId, long queryId, boolean isAnswering, int sentChunkCount)
+      implements ShardFrame {
     @Override
     public void encode(BinaryWriter writer) {
-      writer.writeByte(9);
-      writer.writeVarLong(shardId);
-      writer.writeVarLong(index);
+      writeRepairHeader(9, shardId, queryId, writer);
+      writer.writeBoolean(isAnswering);
+      writer.writeVarLong(sentChunkCount);
     }
   }
 
@@ -261,12 +265,10 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
-  private static void writeSnapshotHeader(
-      int type, int shardId, long term, long transferId, BinaryWriter writer) {
+  private static void writeRepairHeader(int type, int shardId, long queryId, BinaryWriter writer) {
     writer.writeByte(type);
     writer.writeVarLong(shardId);
-    writer.writeVarLong(term);
-    writer.writeVarLong(transferId);
+    writer.writeLong(queryId);
   }
 
   static PeerFrame decode(BinaryReader reader) {
@@ -292,25 +294,24 @@ public sealed interface PeerFrame extends Encodable {
                   DurablePosition.decode(reader),
                   RaftMessageCodec.decodeMessage(reader));
           case 3 ->
-              new SnapshotOffer(
+              new RepairRequest(
                   reader.readVarInt(),
-                  reader.readVarLong(),
-                  reader.readVarLong(),
-                  decodePosition(reader));
+                  reader.readLong(),
+                  new RepairQuery(reader.readBytes(), reader.readVarLong()));
           case 4 ->
-              new SnapshotData(
+              new RepairData(
                   reader.readVarInt(),
-                  reader.readVarLong(),
-                  reader.readVarLong(),
+                  reader.readLong(),
                   reader.readVarInt(),
-                  new SnapshotChunk(reader.readBytes(), reader.readBoolean()));
+                  decodePosition(reader),
+                  reader.readBytes(),
+                  reader.readBoolean());
           case 5 ->
-              new SnapshotAck(
+              new RepairCredit(
                   reader.readVarInt(),
-                  reader.readVarLong(),
-                  reader.readVarLong(),
-                  reader.readEnum(SnapshotAck.Status.values()),
-                  reader.readVarInt());
+                  reader.readLong(),
+                  reader.readVarInt(),
+                  reader.readBoolean());
           case 6 ->
               new TransferNotice(
                   reader.readVarInt(), reader.readVarLong(), reader.readList(Key::decode));
@@ -320,7 +321,12 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readVarInt(),
                   new LogPosition(reader.readVarLong(), reader.readVarLong()),
                   LeaderState.decode(reader));
-          case 9 -> new RetentionRequest(reader.readVarInt(), reader.readVarLong());
+          case 9 ->
+              new RepairStatus(
+                  reader.readVarInt(),
+                  reader.readLong(),
+                  reader.readBoolean(),
+                  reader.readVarInt());
           case 16 -> new DiskPosition(DurablePosition.decode(reader));
           case 17 -> new DiskQuery(reader.readLong());
           case 18 ->

@@ -57,14 +57,15 @@ final class RaftMessageCodec {
       case Heartbeat heartbeat -> {
         writeHeader(3, message, writer);
         writer.writeVarLong(heartbeat.commitIndex());
+        writer.writeVarLong(heartbeat.securedIndex());
         writer.writeBoolean(heartbeat.isVoteFloorRequired());
       }
       case HeartbeatResponse response -> {
         writeHeader(4, message, writer);
         encodeCredential(response.credential(), writer);
         writer.writeVarLong(response.matchIndex());
-        writer.writeBoolean(response.isSnapshotRequired());
-        writer.writeBoolean(response.isInstallingSnapshot());
+        writer.writeBoolean(response.isStateComplete());
+        writer.writeBoolean(response.canRetainEntries());
         writer.writeBoolean(response.isVoteFloorRaised());
       }
       case VoteRequest request -> {
@@ -81,6 +82,10 @@ final class RaftMessageCodec {
         writer.writeLong(response.candidateToken());
         writer.writeBoolean(response.isPreVote());
         writer.writeBoolean(response.isGranted());
+      }
+      case RaftMessage.SnapshotOffer offer -> {
+        writeHeader(9, message, writer);
+        writer.writeVarLong(offer.missingIndex());
       }
       case TimeoutNow _ -> writeHeader(7, message, writer);
       case RaftMessage.AdvanceVote vote -> {
@@ -114,7 +119,8 @@ final class RaftMessageCodec {
               reader.readVarLong(),
               reader.readVarLong(),
               reader.readVarLong());
-      case 3 -> new Heartbeat(term, reader.readVarLong(), reader.readBoolean());
+      case 3 ->
+          new Heartbeat(term, reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
       case 4 ->
           new HeartbeatResponse(
               term,
@@ -145,6 +151,7 @@ final class RaftMessageCodec {
               decodeCredential(reader),
               reader.readLong(),
               new LogPosition(reader.readVarLong(), reader.readVarLong()));
+      case 9 -> new RaftMessage.SnapshotOffer(term, reader.readVarLong());
       default -> throw new MalformedDataException("unknown Raft message type " + type);
     };
   }

@@ -6,7 +6,8 @@ package io.intervalkv.server.replica;
  */
 public final class CopySpaceBudget {
   private long remainingBytes = Long.MAX_VALUE;
-  private long senderBytes = Long.MAX_VALUE;
+  private long unsecuredLogBytes = Long.MAX_VALUE;
+  private long voterBytes = Long.MAX_VALUE;
   private long retryNanos = Long.MIN_VALUE;
   private boolean hasRefusedCopy;
   private boolean hasReceivedChunk;
@@ -14,11 +15,15 @@ public final class CopySpaceBudget {
   /**
    * Follows each measurement of the disk. The values may be negative.
    *
-   * @param newSenderBytes the larger budget for the log of a copy's sender, which the copy needs
+   * @param newRemainingBytes the budget for new replicas, and for the log of lagging members
+   * @param newUnsecuredLogBytes the larger one for entries that only an incomplete quorum holds
+   * @param newVoterBytes the largest one, for the repair of voters
    */
-  public void setRemainingBytes(long newRemainingBytes, long newSenderBytes) {
+  public void setRemainingBytes(
+      long newRemainingBytes, long newUnsecuredLogBytes, long newVoterBytes) {
     remainingBytes = newRemainingBytes;
-    senderBytes = newSenderBytes;
+    unsecuredLogBytes = newUnsecuredLogBytes;
+    voterBytes = newVoterBytes;
   }
 
   /** Returns whether the copy of a new replica may start or continue. */
@@ -37,12 +42,17 @@ public final class CopySpaceBudget {
     retryNanos = newRetryNanos;
   }
 
-  boolean isExhaustedForSender() {
-    return senderBytes <= 0;
+  boolean isExhaustedForUnsecuredLog() {
+    return unsecuredLogBytes <= 0;
+  }
+
+  boolean isExhaustedForVoter() {
+    return voterBytes <= 0;
   }
 
   void recordWrite(int sizeBytes) {
     remainingBytes -= sizeBytes;
+    voterBytes -= sizeBytes;
     hasReceivedChunk = true;
   }
 

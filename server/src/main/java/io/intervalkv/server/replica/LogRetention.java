@@ -1,98 +1,76 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.RaftReplica;
-import io.intervalkv.server.peer.Peer;
-import io.intervalkv.server.peer.PeerFrame.RetentionRequest;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Makes all voters retain the entries that follow a snapshot in transfer, because any of them may
- * lead when its receiver needs those entries. Each voter releases them when its disk space is low.
+ * Decides which flushed entries one replica keeps. Safety requires those after the secured index.
+ * While its disk has space, a leader also keeps those of a member that lags for a short time, which
+ * then needs no repair.
  */
 final class LogRetention {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogRetention.class);
+  /**
+   * A member has yet to store {@code commitIndex}, which was committed at {@code startNanos}.
+   *
+   * @param snapshotIndex the member needs no entry through this index
+   */
+  private record Lag(long commitIndex, long startNanos, long snapshotIndex) {}
 
-  private record Lease(long index, long deadlineNanos) {}
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private final int shardId;
-  private final SnapshotSettings settings;
+  private final RepairSettings settings;
   private final RaftReplica raft;
-  private final MemberPeers peers;
-  private final SnapshotSender snapshotSender;
   private final CopySpaceBudget spaceBudget;
-  private final Map<Integer, Lease> leasesByMemberId = new TreeMap<>();
-  private long nextRequestNanos = Long.MIN_VALUE;
+  private Map<Integer, Lag> lagsByMemberId = new TreeMap<>();
+  private long nextSampleNanos = Long.MIN_VALUE;
 
-  // The entries through these indexes were released, so the later ones are useless to a receiver of
-  // an earlier snapshot: one that this replica sends, and one that another member sends.
-  private long minSentIndex;
-  private long minRequestedIndex;
-
-  LogRetention(
-      int shardId,
-      SnapshotSettings settings,
-      RaftReplica raft,
-      MemberPeers peers,
-      SnapshotSender snapshotSender,
-      CopySpaceBudget spaceBudget) {
-    this.shardId = shardId;
+  LogRetention(RepairSettings settings, RaftReplica raft, CopySpaceBudget spaceBudget) {
     this.settings = settings;
     this.raft = raft;
-    this.peers = peers;
-    this.snapshotSender = snapshotSender;
     this.spaceBudget = spaceBudget;
   }
 
+  /** Reports that {@code memberId} gets a snapshot at the applied index. */
+  void recordSnapshot(int memberId, long nowNanos) {
+    long index = raft.getAppliedIndex();
+    lagsByMemberId.put(memberId, new Lag(index, nowNanos, index));
+  }
+
   void tick(long nowNanos) {
-    releaseEntriesIfSpaceIsLow();
-    if (!leasesByMemberId.isEmpty()) {
-      leasesByMemberId.values().removeIf(lease -> nowNanos >= lease.deadlineNanos);
-    }
-    long retainedIndex = snapshotSender.findRetainedIndex(minSentIndex);
-    if (retainedIndex == Long.MAX_VALUE || nowNanos < nextRequestNanos) {
+    if (nowNanos < nextSampleNanos) {
       return;
     }
-    nextRequestNanos = nowNanos + settings.resendTimeout().toNanos();
-    for (int voterId : raft.getMembership().voters()) {
-      if (voterId != raft.getMemberId()) {
-        peers.getPeer(voterId).sendFrame(new RetentionRequest(shardId, retainedIndex));
-      }
+    nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+    Map<Integer, Lag> lags = new TreeMap<>();
+    for (FollowerStatus follower : raft.getFollowerStatuses()) {
+      Lag lag = lagsByMemberId.get(follower.memberId());
+      lags.put(
+          follower.memberId(),
+          lag == null || follower.matchIndex() >= lag.commitIndex
+              ? new Lag(raft.getCommitIndex(), nowNanos, 0)
+              : lag);
     }
+    lagsByMemberId = lags;
   }
 
-  void handleRequest(Peer sender, RetentionRequest request, long nowNanos) {
-    long durationNanos = settings.silenceTimeout().plus(settings.resendTimeout()).toNanos();
-    leasesByMemberId.put(
-        sender.getEndpoint(), new Lease(request.index(), nowNanos + durationNanos));
-  }
-
-  /** Returns the index after which all entries are retained, or {@link Long#MAX_VALUE}. */
-  long findRetainedIndex() {
-    long index = snapshotSender.findRetainedIndex(minSentIndex);
-    for (Lease lease : leasesByMemberId.values()) {
-      if (lease.index >= minRequestedIndex) {
-        index = Math.min(index, lease.index);
+  /** Returns the index after which all entries are retained. */
+  long findRetainedIndex(long nowNanos) {
+    long index = raft.getSecuredIndex();
+    if (spaceBudget.isExhausted()) {
+      return index;
+    }
+    for (FollowerStatus follower : raft.getFollowerStatuses()) {
+      Lag lag = lagsByMemberId.get(follower.memberId());
+      Duration timeout =
+          follower.isResponsive() ? settings.progressTimeout() : settings.absenceTimeout();
+      if (lag != null && nowNanos - lag.startNanos < timeout.toNanos()) {
+        index = Math.min(index, Math.max(follower.matchIndex(), lag.snapshotIndex));
       }
     }
     return index;
-  }
-
-  private void releaseEntriesIfSpaceIsLow() {
-    long appliedIndex = raft.getAppliedIndex();
-    if (spaceBudget.isExhausted()) {
-      minRequestedIndex = appliedIndex;
-    }
-    if (spaceBudget.isExhaustedForSender()) {
-      if (snapshotSender.findRetainedIndex(minSentIndex) < appliedIndex) {
-        LOGGER.warn(
-            "Shard {} lacks the disk space to retain its log during a copy, which may then start again."
-                + " Free disk space, lower the write rate, or raise --snapshot-mib-per-second",
-            shardId);
-      }
-      minSentIndex = appliedIndex;
-    }
   }
 }

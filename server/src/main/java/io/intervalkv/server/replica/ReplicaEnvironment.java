@@ -15,7 +15,9 @@ public interface ReplicaEnvironment extends LoopContext {
 
   PeerMonitor getPeerMonitor();
 
-  SnapshotScheduler getSnapshotScheduler();
+  RepairPacer getRepairPacer();
+
+  CopySpaceBudget getCopySpaceBudget();
 
   StateMachine createStateMachine(ShardInfo shard, ShardState state, ShardState.MemoryImage image);
 

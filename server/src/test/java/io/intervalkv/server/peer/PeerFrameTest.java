@@ -17,7 +17,7 @@ import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.statemachine.LeaderState;
 import io.intervalkv.server.statemachine.ReadVersions;
-import io.intervalkv.storage.state.SnapshotChunk;
+import io.intervalkv.storage.state.RepairQuery;
 import io.intervalkv.storage.wal.DurablePosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,8 @@ class PeerFrameTest {
             new RaftMessage.AppendRequest(5, 2, 300, 3, 299, List.of()),
             new RaftMessage.AppendResponse(5, admitted, 1L << 40),
             new RaftMessage.AppendRejection(5, recovering, 2, 300, 200, 3, 100),
-            new RaftMessage.Heartbeat(5, 299, true),
+            new RaftMessage.SnapshotOffer(5, 200),
+            new RaftMessage.Heartbeat(5, 299, 298, true),
             new RaftMessage.HeartbeatResponse(5, recovering, 300, true, false, false),
             new RaftMessage.VoteRequest(6, -7, 2, 302, 5, true),
             new RaftMessage.VoteResponse(6, admitted, -7, false, true),
@@ -83,16 +84,16 @@ class PeerFrameTest {
             new NodeHealth(8, 16, 9, 10, 17, true, false),
             new PeerFrame.PingCounts(12, 13, 14),
             15));
-    frames.add(new PeerFrame.SnapshotOffer(7, 5, 2, position));
-    frames.add(new PeerFrame.SnapshotData(7, 5, 2, 3, new SnapshotChunk(new byte[] {8, 9}, true)));
-    frames.add(new PeerFrame.SnapshotAck(7, 5, 2, PeerFrame.SnapshotAck.Status.COMPLETE, 4));
+    frames.add(new PeerFrame.RepairRequest(7, -5, new RepairQuery(new byte[] {0}, 3)));
+    frames.add(new PeerFrame.RepairData(7, -5, 3, position, new byte[] {8, 9}, true));
+    frames.add(new PeerFrame.RepairCredit(7, -5, 4, true));
     Key key = Key.of("key");
     IntentClaim claim = new IntentClaim(-3, 4, true, IntentClaim.ReadMode.NEVER, false, 5, 6);
     frames.add(new PeerFrame.TransferNotice(7, 300, List.of(key)));
     frames.add(new PeerFrame.TransferAck(7, true));
     frames.add(new PeerFrame.PortProbeFailure());
     frames.add(new PeerFrame.BlockedPortConfirmation());
-    frames.add(new PeerFrame.RetentionRequest(7, 1L << 40));
+    frames.add(new PeerFrame.RepairStatus(7, -5, true, 6));
     frames.add(
         new PeerFrame.Handover(
             7,

@@ -13,14 +13,14 @@ class RaftMessageCodecTest {
   @ParameterizedTest
   @CsvSource({"true,false,false", "false,true,false", "false,false,true"})
   void decodesEachFlagOfAHeartbeatResponse(
-      boolean isSnapshotRequired, boolean isInstallingSnapshot, boolean isVoteFloorRaised) {
+      boolean isStateComplete, boolean canRetainEntries, boolean isVoteFloorRaised) {
     RaftMessage message =
         new RaftMessage.HeartbeatResponse(
             5,
             new Credential.Admitted(7),
             300,
-            isSnapshotRequired,
-            isInstallingSnapshot,
+            isStateComplete,
+            canRetainEntries,
             isVoteFloorRaised);
     Encodable frame = writer -> RaftMessageCodec.encodeMessage(message, writer);
 

@@ -7,7 +7,7 @@ import io.intervalkv.server.formation.ClusterSettings;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.peer.FailureDetectionSettings;
-import io.intervalkv.server.replica.SnapshotSettings;
+import io.intervalkv.server.replica.RepairSettings;
 import io.intervalkv.server.request.RequestLimits;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.storage.state.StateStoreSettings;
@@ -75,7 +75,8 @@ final class TestCluster implements AutoCloseable {
             Duration.ofSeconds(4),
             Duration.ofMillis(500)),
         ShardSettings.DEFAULT,
-        SnapshotSettings.DEFAULT,
+        RepairSettings.DEFAULT.withLogRetention(
+            RepairSettings.DEFAULT.progressTimeout(), Duration.ofMillis(100)),
         RequestLimits.DEFAULT,
         maxReplayBytes);
   }

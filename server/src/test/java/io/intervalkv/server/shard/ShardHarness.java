@@ -301,7 +301,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   /** Ends the term, and discards the store for a snapshot from the next leader. */
   void beginSnapshotInstall() {
     leader.stop();
-    state.beginInstall();
+    state.deleteData();
   }
 
   void closeConnection() {

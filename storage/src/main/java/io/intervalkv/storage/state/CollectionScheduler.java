@@ -15,6 +15,7 @@ final class CollectionScheduler {
   private final ReplicaReader reader;
   private boolean isScheduled;
   private boolean isCancelled;
+  private boolean isPaused;
 
   CollectionScheduler(StateStore store, ReplicaStorage storage, ReplicaReader reader) {
     this.store = store;
@@ -26,8 +27,18 @@ final class CollectionScheduler {
     isCancelled = true;
   }
 
+  /** Submits no further step until {@link #resumeSteps}. */
+  void pauseSteps() {
+    isPaused = true;
+  }
+
+  void resumeSteps() {
+    isPaused = false;
+    collectGarbage();
+  }
+
   void collectGarbage() {
-    if (isCancelled) {
+    if (isCancelled || isPaused) {
       return;
     }
     RetentionBounds readBounds = reader.getOldestBounds();

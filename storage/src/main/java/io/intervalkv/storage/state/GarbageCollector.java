@@ -3,15 +3,12 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.EngineCursor;
-import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -20,7 +17,9 @@ import java.util.function.Function;
  *
  * <p>Each batch appends queue records with the row entries that it makes deletable. Records are
  * consumed whole and in log order. In any other order, a tombstone could be deleted before an older
- * row of its key, which would then be visible again.
+ * row of its key, which would then be visible again. A repair adds old rows to the end of the
+ * queue, so up to its last record each tombstone is deleted together with all older rows of its
+ * key.
  */
 final class GarbageCollector {
   /**
@@ -32,13 +31,11 @@ final class GarbageCollector {
   /** About 17 s of creation time. Each range tombstone slows lookups until it is compacted. */
   private static final long MIN_DROPPED_BUCKET_COUNT = 256;
 
-  /**
-   * A record ends with the entry at which it reaches this size. It must fit in a snapshot chunk.
-   */
+  /** A record ends with the entry at which it reaches this size. */
   private static final int TARGET_RECORD_BYTES = 32 << 10;
 
-  /** Above the size of each record that {@link #addDeletableEntry} writes. */
-  static final int MAX_RECORD_BYTES = TARGET_RECORD_BYTES + 2 * StorageEngine.MAX_KEY_BYTES;
+  /** The records of a repair follow those of the batch with the same index. */
+  private static final long FIRST_REPAIR_RECORD_NUMBER = 1L << 62;
 
   private static final long EMPTY_QUEUE = -1;
 
@@ -91,39 +88,35 @@ final class GarbageCollector {
   }
 
   /**
-   * Splits a record that an earlier format version wrote with any size. It has a key's tombstone
-   * before the older entries, so the parts have the reverse order.
+   * Runs {@code writer}, which adds and finishes the records of a repair.
+   *
+   * @param recordCount the records of all earlier calls, also of earlier processes
+   * @return the next {@code recordCount}
    */
-  static List<byte[]> splitOversizedRecord(byte[] queueRecord) {
-    int rowKeyBytes = queueRecord.length - Long.BYTES;
-    List<Integer> offsets = new ArrayList<>();
-    BinaryReader reader = new BinaryReader(queueRecord, 0, rowKeyBytes);
-    while (reader.hasRemaining()) {
-      offsets.add(reader.getPosition());
-      reader.skipBytes(reader.readVarInt());
+  long addRepairRecords(long recordCount, Runnable writer) {
+    long batchRecordNumber = nextRecordNumber;
+    nextRecordNumber = FIRST_REPAIR_RECORD_NUMBER + recordCount;
+    try {
+      writer.run();
+      return nextRecordNumber - FIRST_REPAIR_RECORD_NUMBER;
+    } finally {
+      nextRecordNumber = batchRecordNumber;
+      recordWriter.clear();
     }
-    List<byte[]> parts = new ArrayList<>();
-    BinaryWriter writer = new BinaryWriter();
-    int endOffset = rowKeyBytes;
-    for (int offset : offsets.reversed()) {
-      writer.writeRawBytes(queueRecord, offset, endOffset - offset);
-      endOffset = offset;
-      if (offset == 0 || writer.getSize() >= TARGET_RECORD_BYTES) {
-        writer.writeRawBytes(queueRecord, rowKeyBytes, Long.BYTES);
-        parts.add(writer.toByteArray());
-        writer.clear();
-      }
-    }
-    return parts;
   }
 
-  /** Adds a bounded number of deletions to {@code batch}. All finished records must be written. */
-  void collectGarbage(EngineReader reader, RetentionBounds bounds, EngineWriter batch) {
+  /**
+   * Adds a bounded number of deletions to {@code batch}. All finished records must be written.
+   *
+   * @param unorderedIndex see {@link RepairProgress#unorderedIndex}
+   */
+  void collectGarbage(
+      StorageEngine reader, RetentionBounds bounds, long unorderedIndex, EngineWriter batch) {
     // Deleting twice as many rows as were queued lets a backlog shrink at any write rate.
     long maxRowCount = BASE_STEP_ROW_COUNT + 2 * appendedRowCount;
     appendedRowCount = 0;
     if (hasDeletableRows(bounds)) {
-      consumeQueue(reader, bounds.gcVersion(), maxRowCount, batch);
+      consumeQueue(reader, bounds.gcVersion(), maxRowCount, unorderedIndex, batch);
     }
     for (OutcomeClass outcomeClass : OutcomeClass.values()) {
       long bucket = OutcomeFormat.getBucket(bounds.getOutcomeMicros(outcomeClass));
@@ -142,7 +135,11 @@ final class GarbageCollector {
   }
 
   private void consumeQueue(
-      EngineReader reader, long gcVersion, long maxRowCount, EngineWriter batch) {
+      StorageEngine reader,
+      long gcVersion,
+      long maxRowCount,
+      long unorderedIndex,
+      EngineWriter batch) {
     long rowCount = 0;
     Map<Integer, Boolean> hasLargeEntriesByNamespace = new HashMap<>();
     Function<Integer, Boolean> hasLargeEntries = hash -> LargeEntries.hasEntries(reader, hash);
@@ -155,6 +152,8 @@ final class GarbageCollector {
         if (headVersion > gcVersion || rowCount >= maxRowCount) {
           return;
         }
+        byte[] queueKey = cursor.getKey();
+        boolean isUnordered = ReplicaKeys.getFirstField(queueKey) <= unorderedIndex;
         BinaryReader rowKeyReader = new BinaryReader(queueRecord, 0, rowKeyBytes);
         while (rowKeyReader.hasRemaining()) {
           int length = rowKeyReader.readVarInt();
@@ -167,12 +166,33 @@ final class GarbageCollector {
             batch.deleteSlice(KeySpace.LARGE_ROWS, queueRecord, offset, length);
           }
           rowCount += RowFormat.computeKeyWeight(length);
+          if (isUnordered) {
+            rowCount +=
+                deleteRowsBelowTombstone(
+                    reader, Arrays.copyOfRange(queueRecord, offset, offset + length), batch);
+          }
         }
-        byte[] queueKey = cursor.getKey();
         batch.delete(KeySpace.METADATA, queueKey);
         nextQueueKey = Arrays.copyOf(queueKey, queueKey.length + 1);
       }
     }
     headVersion = EMPTY_QUEUE;
+  }
+
+  /** Deletes the older entries if {@code rowKey} has a tombstone, and returns their count. */
+  private static int deleteRowsBelowTombstone(
+      StorageEngine engine, byte[] rowKey, EngineWriter batch) {
+    byte[] entry = engine.get(KeySpace.ROWS, rowKey);
+    if (entry == null || !VersionChain.startsWithTombstone(entry)) {
+      return 0;
+    }
+    int rowCount = 0;
+    try (EngineCursor cursor = engine.openRowLookupCursor()) {
+      cursor.seek(rowKey, RowFormat.encodeRowKey(RowFormat.getUserKey(rowKey), 0));
+      for (; cursor.next(); rowCount++) {
+        LargeEntries.deleteEntry(batch, cursor.getKey(), cursor.getValue());
+      }
+    }
+    return rowCount;
   }
 }

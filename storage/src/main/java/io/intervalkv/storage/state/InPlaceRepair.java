@@ -133,7 +133,7 @@ final class InPlaceRepair {
   private boolean isPending(ReplicaState replica) {
     return damage.isAffected(replica)
         ? !repairedReplicas.contains(replica) && !roundReplicas.contains(replica)
-        : replica.isComplete()
+        : replica.isReadable()
             && !scannedReplicas.contains(replica)
             && !repairedReplicas.contains(replica);
   }

@@ -47,6 +47,14 @@ final class LargeEntries {
     }
   }
 
+  /** Deletes {@code entry}, which was read under {@code rowKey}. */
+  static void deleteEntry(EngineWriter batch, byte[] rowKey, byte[] entry) {
+    batch.delete(KeySpace.ROWS, rowKey);
+    if (getStubValueLength(entry) > 0) {
+      batch.delete(KeySpace.LARGE_ROWS, rowKey);
+    }
+  }
+
   /** Returns the value length of the head if {@code entry} is a stub, and otherwise 0. */
   static int getStubValueLength(byte[] entry) {
     if (entry.length > MAX_STUB_BYTES) {

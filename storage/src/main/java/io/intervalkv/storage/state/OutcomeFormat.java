@@ -3,10 +3,12 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,6 +21,8 @@ import java.util.function.ObjLongConsumer;
  * one shard, class, creation-time bucket and batch, as described in docs/storage.md.
  */
 final class OutcomeFormat {
+  static final int KEY_BYTES = ReplicaKeys.PREFIX_BYTES + 2 * Long.BYTES;
+
   /** A bucket spans 65.536 ms, so that the time within it fits into two bytes. */
   private static final int BUCKET_BITS = 16;
 
@@ -122,18 +126,40 @@ final class OutcomeFormat {
       }
       freeWriters.add(bucket.writers);
     }
+  }
 
-    private static void encodeRecord(
-        BinaryWriter writer, long creationMicros, long nonce, int homePosition, long version) {
-      writer.writeByte((int) (creationMicros >>> Byte.SIZE));
-      writer.writeByte((int) creationMicros);
-      writer.writeLong(nonce);
-      writer.writeInt(homePosition);
-      // Versions follow the clock, so the zigzag-encoded difference is short. 0 denotes an abort.
-      long difference = version - creationMicros;
-      long zigzag = (difference << 1) ^ (difference >> (Long.SIZE - 1));
-      writer.writeVarLong(version == ShardState.ABORTED ? 0 : zigzag + 1);
+  static void encodeRecord(
+      BinaryWriter writer, long creationMicros, long nonce, int homePosition, long version) {
+    writer.writeByte((int) (creationMicros >>> Byte.SIZE));
+    writer.writeByte((int) creationMicros);
+    writer.writeLong(nonce);
+    writer.writeInt(homePosition);
+    // Versions follow the clock, so the zigzag-encoded difference is short. 0 denotes an abort.
+    long difference = version - creationMicros;
+    long zigzag = (difference << 1) ^ (difference >> (Long.SIZE - 1));
+    writer.writeVarLong(version == ShardState.ABORTED ? 0 : zigzag + 1);
+  }
+
+  static long getAppliedIndex(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(KEY_BYTES - Long.BYTES);
+  }
+
+  /** Returns the keys with the shard, the class and the bucket of {@code key}. */
+  static KeyRange createBucketRange(byte[] key) {
+    byte[] startKey = Arrays.copyOf(key, KEY_BYTES - Long.BYTES);
+    byte[] endKey = ByteBuffer.allocate(KEY_BYTES).put(startKey).putLong(-1).array();
+    return new KeyRange(KeySpace.OUTCOMES, startKey, endKey);
+  }
+
+  /** Throws {@link MalformedDataException} unless this is a valid entry. */
+  static void checkEntry(byte[] key, byte[] value) {
+    if (key.length != KEY_BYTES
+        || Byte.toUnsignedInt((byte) ReplicaKeys.getType(key)) >= OUTCOME_CLASSES.length
+        || Long.compareUnsigned(ReplicaKeys.getFirstField(key), getBucket(Long.MAX_VALUE)) > 0) {
+      throw new MalformedDataException(
+          "an outcome entry has an invalid key of " + key.length + " bytes");
     }
+    visitRecords(key, value, (_, _) -> {});
   }
 
   /** Passes the id and the version of each record in an entry to {@code visitor}. */

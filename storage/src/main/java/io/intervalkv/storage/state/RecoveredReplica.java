@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
  * The stored state of a replica when it is opened.
  *
  * @param appliedPosition null if no position was ever stored
- * @param isInstallInterrupted if true, the data is incomplete, {@code memoryImage} is empty, {@code
- *     appliedPosition} is the one stored before the install, and {@code state} is unusable until a
- *     snapshot is installed
- * @param isDamaged whether damage, and not an install, has left the data incomplete
+ * @param isSnapshotRequired if true, the data is lost, {@code memoryImage} is empty, {@code
+ *     appliedPosition} is the last known one, and {@code state} is unusable until a snapshot is
+ *     installed
+ * @param isDamaged whether this start has found that loss
  */
 public record RecoveredReplica(
     ReplicaState state,
     @Nullable AppliedPosition appliedPosition,
     ShardState.MemoryImage memoryImage,
-    boolean isInstallInterrupted,
+    boolean isSnapshotRequired,
     boolean isDamaged) {}

@@ -2,17 +2,20 @@ package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
-import io.intervalkv.storage.engine.StorageEngine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Defines which engine keys belong to one replica. Immutable. */
 record ReplicaKeys(int shardId, HashRange hashRange) {
-  // The byte that follows the shard id in a metadata key. A snapshot holds BOUNDS and later types.
+  // The byte that follows the shard id in a metadata key.
   static final int POSITION = 0;
   static final int INSTALL_MARKER = 1;
   static final int BOUNDS = 2;
@@ -24,6 +27,7 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
   static final int RANGE_HINT = 6;
 
   static final int DELETED_RANGE = 7;
+  static final int REPAIR = 8;
   private static final int END_TYPE = 0xFF;
 
   /** The shard id and the type. */
@@ -58,62 +62,107 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
     return key[Integer.BYTES];
   }
 
-  /** Returns the size of the metadata keys of {@code type}, other than a range. */
+  /** Returns the size of the metadata keys of {@code type}, which is one of a snapshot. */
   static int getKeyBytes(int type) {
-    int fieldCount =
-        switch (type) {
-          case VOTE -> 3;
-          case GC_QUEUE -> 2;
-          default -> 0;
-        };
-    return PREFIX_BYTES + fieldCount * Long.BYTES;
+    return PREFIX_BYTES + (type == VOTE ? 3 * Long.BYTES : 0);
   }
 
   static long getFirstField(byte[] key) {
     return ByteBuffer.wrap(key).getLong(Integer.BYTES + 1);
   }
 
-  /** Returns the ranges of a snapshot, other than rows. */
-  List<KeyRange> getFixedRanges() {
-    return List.of(
-        new KeyRange(KeySpace.METADATA, createKey(BOUNDS), createKey(END_TYPE)),
-        new KeyRange(KeySpace.OUTCOMES, createKey(0), createKey(END_TYPE)));
+  byte @Nullable [] readMetadata(EngineReader reader, int type) {
+    try (EngineCursor cursor = reader.openCursor(KeySpace.METADATA)) {
+      return cursor.seek(createKey(type), createKey(type + 1)) ? cursor.getValue() : null;
+    }
   }
 
-  /** Returns the ranges of a snapshot. Rows need one per namespace hash, found by a skip scan. */
+  RetentionBounds readBounds(EngineReader reader) {
+    byte[] value = readMetadata(reader, BOUNDS);
+    return value == null
+        ? RetentionBounds.INITIAL
+        : RetentionBounds.decode(new BinaryReader(value));
+  }
+
+  long readAppliedIndex(EngineReader reader) {
+    byte[] value = readMetadata(reader, POSITION);
+    return value == null ? 0 : PositionFormat.decodePosition(value).position().index();
+  }
+
+  /** Returns the metadata keys of the types from {@code startType} up to {@code endType}. */
+  KeyRange getMetadataRange(int startType, int endType) {
+    return new KeyRange(KeySpace.METADATA, createKey(startType), createKey(endType));
+  }
+
+  /** Returns the bounds, the header and the votes. */
+  KeyRange getSnapshotRange() {
+    return getMetadataRange(BOUNDS, GC_QUEUE);
+  }
+
+  KeyRange getOutcomeRange() {
+    return new KeyRange(KeySpace.OUTCOMES, createKey(0), createKey(END_TYPE));
+  }
+
+  /** Returns all data but the position and the marker. Rows need one range per namespace hash. */
   List<KeyRange> findAllRanges(EngineReader reader) {
-    List<KeyRange> ranges = new ArrayList<>(getFixedRanges());
-    if (hashRange.start() == hashRange.end()) {
-      return ranges;
-    }
+    List<KeyRange> ranges =
+        new ArrayList<>(List.of(getMetadataRange(BOUNDS, END_TYPE), getOutcomeRange()));
     try (EngineCursor cursor = reader.openCursor(KeySpace.ROWS)) {
-      // Starts at this replica's rows, because those of another may be damaged.
-      byte[] startKey = RowFormat.createKeyRange(0, hashRange).startKey();
-      while (cursor.seek(startKey, RowFormat.END_KEY)) {
-        int namespaceHash = RowFormat.getNamespaceHash(cursor.getKey());
-        KeyRange range = RowFormat.createKeyRange(namespaceHash, hashRange);
-        if (cursor.seek(range.startKey(), range.endKey())) {
-          ranges.add(range);
-        }
-        if (namespaceHash == -1) {
-          break;
-        }
-        startKey = RowFormat.encodePrefix(namespaceHash + 1, 0);
+      for (byte[] key = {}; seekRow(cursor, key); key = ranges.getLast().endKey()) {
+        ranges.add(
+            RowFormat.createKeyRange(RowFormat.getNamespaceHash(cursor.getKey()), hashRange));
       }
     }
     return ranges;
   }
 
-  boolean isSnapshotKey(KeySpace keySpace, byte[] key) {
-    if (key.length > StorageEngine.MAX_KEY_BYTES) {
+  /**
+   * Moves {@code cursor} to this replica's first row at or above {@code startKey}, by a skip scan,
+   * and returns whether it exists. The cursor then ends with that row's namespace hash.
+   */
+  boolean seekRow(EngineCursor cursor, byte[] startKey) {
+    if (hashRange.start() == hashRange.end()) {
       return false;
     }
-    if (keySpace == KeySpace.ROWS) {
-      return key.length >= RowFormat.MIN_KEY_BYTES
-          && hashRange.contains(RowFormat.getHashPosition(key))
-          && RowFormat.createKeyRange(RowFormat.getNamespaceHash(key), hashRange)
-              .contains(keySpace, key);
+    int namespaceHash = startKey.length == 0 ? 0 : RowFormat.getNamespaceHash(startKey);
+    while (true) {
+      // The seek starts at this replica's rows, because those of another may be damaged.
+      KeyRange range = RowFormat.createKeyRange(namespaceHash, hashRange);
+      byte[] seekKey =
+          Arrays.compareUnsigned(startKey, range.startKey()) > 0 ? startKey : range.startKey();
+      if (range.contains(KeySpace.ROWS, seekKey) && cursor.seek(seekKey, range.endKey())) {
+        return true;
+      }
+      if (namespaceHash == -1
+          || !cursor.seek(
+              RowFormat.encodePrefix(namespaceHash + 1, hashRange.start()), RowFormat.END_KEY)) {
+        return false;
+      }
+      namespaceHash = RowFormat.getNamespaceHash(cursor.getKey());
     }
-    return getFixedRanges().stream().anyMatch(range -> range.contains(keySpace, key));
+  }
+
+  /** Returns whether {@code key} is a valid row key of this replica. */
+  boolean isRowKey(byte[] key) {
+    return RowFormat.isValidRowKey(key) && hashRange.contains(RowFormat.getHashPosition(key));
+  }
+
+  /**
+   * Throws {@link MalformedDataException} unless a repair of this replica can cover this range of
+   * its rows or outcomes.
+   */
+  KeyRange checkRepairRange(KeySpace keySpace, byte[] startKey, byte[] endKey) {
+    KeyRange outcomes = getOutcomeRange();
+    boolean isValid =
+        keySpace == KeySpace.ROWS
+            ? (startKey.length == 0 || isRowKey(startKey))
+                && (Arrays.equals(endKey, RowFormat.END_KEY) || isRowKey(endKey))
+            : outcomes.contains(keySpace, startKey)
+                && Arrays.compareUnsigned(endKey, outcomes.endKey()) <= 0
+                && Math.max(startKey.length, endKey.length) <= OutcomeFormat.KEY_BYTES;
+    if (!isValid || Arrays.compareUnsigned(startKey, endKey) >= 0) {
+      throw new MalformedDataException("a range of %s is invalid for %s".formatted(keySpace, this));
+    }
+    return new KeyRange(keySpace, startKey, endKey);
   }
 }

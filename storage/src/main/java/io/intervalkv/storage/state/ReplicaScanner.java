@@ -37,7 +37,7 @@ final class ReplicaScanner {
             value = LargeEntries.resolveEntry(snapshot, key, value);
           }
           visitor.visitEntry(range.keySpace(), key, value);
-          visitedBytes += ChunkFormat.MAX_ENTRY_OVERHEAD_BYTES + key.length + value.length;
+          visitedBytes += key.length + value.length;
           if (visitedBytes >= targetBytes) {
             byte[] successorKey = Arrays.copyOf(key, key.length + 1);
             remainingRanges.addFirst(new KeyRange(range.keySpace(), successorKey, range.endKey()));

@@ -22,21 +22,21 @@ import org.jspecify.annotations.Nullable;
  * One replica in a {@link StateStore}: the {@link ShardState} of its state machine, and the
  * operations of its host. Confined to the event loop.
  *
- * <p>{@link #beginInstall} and {@link #delete} cancel the callbacks of all earlier reads, {@link
- * #runAfterWritten} calls and install steps, whose results would describe discarded data.
+ * <p>{@link #installSnapshot}, {@link #deleteData} and {@link #delete} cancel the callbacks of all
+ * earlier reads, {@link #runAfterWritten} calls and repair steps, whose results would describe
+ * discarded data.
  */
 public final class ReplicaState implements ShardState {
 
   /**
-   * READY and FINISHING become INSTALLING by {@link #beginInstall}; so does INTERRUPTED, which
-   * follows a restart or damage. INSTALLING becomes FINISHING by {@link #finishInstall}, and READY
-   * after the flush. Every phase can become DELETED, which is final.
+   * READY becomes INSTALLING by {@link #installSnapshot}; so does LOST, which follows damage or
+   * {@link #deleteData}. INSTALLING becomes READY after a flush, and a {@link ReplicaRepair}
+   * follows. Every phase can become DELETED, which is final.
    */
   private enum Phase {
     READY,
-    INTERRUPTED,
+    LOST,
     INSTALLING,
-    FINISHING,
     DELETED
   }
 
@@ -47,14 +47,15 @@ public final class ReplicaState implements ShardState {
   private ReplicaReader reader;
   private CollectionScheduler collectionScheduler;
   private KeyFilter keyFilter;
+  private ReplicaRepair repair;
   private Phase phase;
   private @Nullable DamageListener damageListener;
 
   /** Incremented when the data is discarded, to cancel callbacks. */
   private int generation;
 
-  /** The generation of the latest install whose deletion of the old data has been written. */
-  private int clearedGeneration;
+  /** The index of the last entry of the sealed buffers. */
+  private long sealedIndex;
 
   private final EntryMutations entryMutations = new EntryMutations();
 
@@ -95,11 +96,13 @@ public final class ReplicaState implements ShardState {
   }
 
   void restoreState(ReplicaStorage.LoadedState loaded) {
-    phase = loaded.isInstallInterrupted() ? Phase.INTERRUPTED : Phase.READY;
+    phase = loaded.isSnapshotRequired() ? Phase.LOST : Phase.READY;
+    repair = new ReplicaRepair(store, this, collectionScheduler, !loaded.isRepairPending());
     votes.restoreVotes(loaded.voteIds(), loaded.memoryImage().votes());
     bounds = loaded.bounds();
     appliedBounds = bounds;
     appliedPosition = loaded.position();
+    sealedIndex = getAppliedIndex();
     markPositionFlushed();
   }
 
@@ -184,7 +187,10 @@ public final class ReplicaState implements ShardState {
           "shardId=%d applies index=%d after appliedIndex=%d"
               .formatted(keys.shardId(), position.index(), getAppliedIndex()));
     }
-    keyFilter.startEntry(getAppliedIndex(), getStoredIndex());
+    // A filter that is built during a repair would lack the repaired rows.
+    if (!repair.needsStep()) {
+      keyFilter.startEntry(getAppliedIndex(), getStoredIndex());
+    }
     entryMutations.addRowsToFilter(keyFilter);
     appliedPosition = new AppliedPosition(position, membership);
     long previousBytes = buffer.sizeBytes;
@@ -270,14 +276,23 @@ public final class ReplicaState implements ShardState {
   }
 
   /**
-   * Opens a snapshot at the position of the last {@link #markApplied} or install, which must exist.
-   * {@code callback} always runs, and must eventually close the reader.
+   * Opens the answer to the {@link RepairQuery#data} of another replica, at the position of the
+   * last {@link #markApplied} or install, which must exist. {@code callback} always runs, and must
+   * eventually close the reader.
+   *
+   * @throws MalformedDataException if {@code query} is invalid or belongs to another shard
    */
-  public void openSnapshot(Consumer<SnapshotReader> callback) {
-    openSnapshot(callback, () -> {});
+  public void openSnapshot(byte[] query, Consumer<SnapshotReader> callback) {
+    ChunkSource source = ChunkSource.decodeQuery(query, keys);
+    openReader(
+        snapshot -> {
+          snapshot.setSource(source);
+          callback.accept(snapshot);
+        },
+        () -> {});
   }
 
-  private void openSnapshot(Consumer<SnapshotReader> callback, Runnable onDamage) {
+  void openReader(Consumer<SnapshotReader> callback, Runnable onDamage) {
     requirePhase(Phase.READY);
     AppliedPosition position = requireAppliedPosition();
     writeBuffer();
@@ -291,45 +306,40 @@ public final class ReplicaState implements ShardState {
    */
   public void computeChecksum(Consumer<ReplicaChecksum> callback, Runnable onDamage) {
     ChecksumVisitor visitor = new ChecksumVisitor(appliedBounds);
-    openSnapshot(snapshot -> snapshot.computeChecksum(visitor, callback), onDamage);
+    openReader(snapshot -> snapshot.computeChecksum(visitor, callback), onDamage);
+  }
+
+  /** Deletes an incomplete copy for its space. The replica then needs a snapshot. */
+  public void deleteData() {
+    writeBuffer();
+    discardData(Phase.LOST);
+    store.submitDeletion(this, storage::deleteData, () -> {});
+  }
+
+  /** Returns the repair that follows the latest {@link #installSnapshot}, also after a restart. */
+  public ReplicaRepair getRepair() {
+    requirePhase(Phase.READY);
+    return repair;
   }
 
   /**
-   * Discards this replica's data, including that of an unfinished install. Chunks may follow at
-   * once. The {@link ShardState} methods must not be called until {@link #finishInstall} completes.
+   * Moves this replica to {@code position}, atomically. It keeps its rows and outcomes for {@link
+   * #getRepair}. The {@link ShardState} methods must not be called until {@code callback} runs,
+   * when the snapshot is durable.
+   *
+   * @param chunks the answer to {@link RepairQuery#createSnapshotQuery}
+   * @throws MalformedDataException if a chunk is invalid or belongs to another shard; nothing
+   *     changes then
    */
-  public void beginInstall() {
+  public void installSnapshot(
+      AppliedPosition position, List<byte[]> chunks, Consumer<MemoryImage> callback) {
+    EngineBatch snapshot = new EngineBatch();
+    chunks.forEach(chunk -> SnapshotSource.decodeChunk(chunk, keys, snapshot));
+    writeBuffer();
     discardData(Phase.INSTALLING);
     int installGeneration = generation;
-    store.submitDeletion(this, storage::beginInstall, () -> clearedGeneration = installGeneration);
-  }
-
-  /**
-   * Writes the next {@link SnapshotChunk#data}, then runs {@code callback}. The chunk overtakes the
-   * batches of other replicas, or a busy writer would limit the transfer to one window of chunks
-   * per pass through its queue.
-   *
-   * @throws MalformedDataException if {@code chunk} is invalid or belongs to another shard; nothing
-   *     is written then
-   */
-  public void writeSnapshotChunk(byte[] chunk, Runnable callback) {
-    requirePhase(Phase.INSTALLING);
-    EngineBatch batch = ChunkFormat.decodeChunk(chunk, keys);
-    int installGeneration = generation;
-    writeScheduler.submitPriorityTask(
-        chunk.length,
-        () -> store.getEngine().write(batch),
-        bindToGeneration(callback),
-        () -> clearedGeneration >= installGeneration);
-  }
-
-  /** Follows the last chunk. {@code callback} runs once the snapshot is durable and usable. */
-  public void finishInstall(AppliedPosition position, Consumer<MemoryImage> callback) {
-    requirePhase(Phase.INSTALLING);
-    phase = Phase.FINISHING;
-    int installGeneration = generation;
     writeScheduler.submitReadingTask(
-        () -> storage.finishInstall(position),
+        () -> storage.installSnapshot(position, snapshot),
         loaded -> {
           storedPosition = position;
           store.flushSealedBatches(
@@ -370,13 +380,18 @@ public final class ReplicaState implements ShardState {
     return store.getDamage().isAffected(this);
   }
 
-  /** Returns whether the next snapshot chunk should wait for the space of discarded data. */
+  /** Returns whether the next chunk of a repair should wait for the space of discarded data. */
   public boolean isAwaitingSpace() {
     return store.getEngine().isReclaimingRanges();
   }
 
-  /** Returns false while the replica needs or installs a snapshot, and after {@link #delete}. */
+  /** Returns whether the replica has all of its data, so that it may answer requests. */
   public boolean isComplete() {
+    return isReadable() && repair.isComplete();
+  }
+
+  /** Returns false while the replica needs or installs a snapshot, and after {@link #delete}. */
+  public boolean isReadable() {
     return phase == Phase.READY;
   }
 
@@ -392,9 +407,9 @@ public final class ReplicaState implements ShardState {
       return engine -> new ReplicaStorage(engine, keys).deleteReplica();
     }
     StoreDamage.notifyHost(this, DamageListener::onStateUnusable);
-    discardData(Phase.INTERRUPTED);
+    discardData(Phase.LOST);
     AppliedPosition position = appliedPosition;
-    return engine -> new ReplicaStorage(engine, keys).markIncomplete(position);
+    return engine -> new ReplicaStorage(engine, keys).markDataLost(position);
   }
 
   private void discardData(Phase newPhase) {
@@ -442,6 +457,13 @@ public final class ReplicaState implements ShardState {
     }
   }
 
+  /** Queues the write of the entries through {@code index}, which are applied. */
+  void writeBufferThrough(long index) {
+    if (sealedIndex < index) {
+      writeBuffer();
+    }
+  }
+
   /** Seals the buffer and queues its write, unless it covers no entry. */
   void writeBuffer() {
     if (!isDirty) {
@@ -450,6 +472,7 @@ public final class ReplicaState implements ShardState {
     ReplicaBatch batch = new ReplicaBatch(requireAppliedPosition(), buffer, appliedBounds);
     writeScheduler.markClean(this, buffer.sizeBytes);
     buffer.voteChanges = votes.sealChanges();
+    sealedIndex = getAppliedIndex();
     startBuffer();
     Runnable completion = bindToGeneration(() -> completeBatch(batch));
     writeScheduler.submitTask(
@@ -483,6 +506,15 @@ public final class ReplicaState implements ShardState {
     return () -> {
       if (generation == boundGeneration) {
         callback.run();
+      }
+    };
+  }
+
+  <T> Consumer<T> bindToGeneration(Consumer<T> callback) {
+    int boundGeneration = generation;
+    return result -> {
+      if (generation == boundGeneration) {
+        callback.accept(result);
       }
     };
   }

@@ -1,7 +1,6 @@
 package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.AttemptId;
-import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
@@ -10,6 +9,7 @@ import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +25,11 @@ final class ReplicaStorage {
       RetentionBounds bounds,
       ShardState.MemoryImage memoryImage,
       List<AttemptId> voteIds,
-      boolean isInstallInterrupted) {
+      boolean isSnapshotRequired,
+      boolean isRepairPending) {
     static LoadedState createIncomplete(@Nullable AppliedPosition position) {
       ShardState.MemoryImage emptyImage = new ShardState.MemoryImage(null, List.of());
-      return new LoadedState(position, RetentionBounds.INITIAL, emptyImage, List.of(), true);
+      return new LoadedState(position, RetentionBounds.INITIAL, emptyImage, List.of(), true, false);
     }
   }
 
@@ -41,8 +42,10 @@ final class ReplicaStorage {
   private RetentionBounds storedBounds = RetentionBounds.INITIAL;
   private GarbageCollector garbageCollector;
 
-  /** False if {@link #beginInstall} has failed. Its later steps may be queued already. */
-  private boolean isOldDataDeleted;
+  private RepairProgress repairProgress = RepairProgress.NEVER_REPAIRED;
+
+  /** The end of the previous chunk of a repair, or null if its write has failed. */
+  private byte @Nullable [] chunkEndKey;
 
   /** Creates an instance that keeps no deleted range, for the deletion of a replica's data. */
   ReplicaStorage(StorageEngine engine, ReplicaKeys keys) {
@@ -79,9 +82,8 @@ final class ReplicaStorage {
     if (getMetadata(ReplicaKeys.INSTALL_MARKER) != null) {
       return LoadedState.createIncomplete(position);
     }
-    byte[] bounds = getMetadata(ReplicaKeys.BOUNDS);
-    storedBounds =
-        bounds == null ? RetentionBounds.INITIAL : RetentionBounds.decode(new BinaryReader(bounds));
+    storedBounds = keys.readBounds(engine);
+    repairProgress = RepairProgress.load(engine, keys);
     List<byte[]> votes = new ArrayList<>();
     List<AttemptId> voteIds = new ArrayList<>();
     try (EngineCursor cursor = engine.openCursor(KeySpace.METADATA)) {
@@ -96,7 +98,12 @@ final class ReplicaStorage {
     rangeHints.restartSearch();
     byte[] header = getMetadata(ReplicaKeys.HEADER);
     return new LoadedState(
-        position, storedBounds, new ShardState.MemoryImage(header, votes), voteIds, false);
+        position,
+        storedBounds,
+        new ShardState.MemoryImage(header, votes),
+        voteIds,
+        false,
+        !repairProgress.isComplete());
   }
 
   private byte @Nullable [] getMetadata(int type) {
@@ -117,7 +124,10 @@ final class ReplicaStorage {
   boolean collectGarbage(RetentionBounds readBounds) {
     RetentionBounds bounds = storedBounds.selectEarlier(readBounds);
     try {
-      engine.write(batch -> garbageCollector.collectGarbage(engine, bounds, batch));
+      engine.write(
+          batch ->
+              garbageCollector.collectGarbage(
+                  engine, bounds, repairProgress.unorderedIndex(), batch));
     } catch (CorruptStorageException exception) {
       // Its position in the queue has passed deletions that were not written.
       garbageCollector = new GarbageCollector(keys);
@@ -160,34 +170,74 @@ final class ReplicaStorage {
     batch.put(KeySpace.METADATA, keys.createKey(type), value);
   }
 
-  /** Deletes everything but the position, and marks the replica as incomplete. */
-  void beginInstall() {
-    isOldDataDeleted = false;
-    markIncomplete(null);
-    engine.write(createDataDeletion());
-    isOldDataDeleted = true;
+  /**
+   * Moves the replica to {@code position} in one batch. Its rows and outcomes stay for the repair,
+   * unless they are marked as lost. Its deleted ranges may hide rows that it has skipped.
+   *
+   * @param snapshot puts the entries of {@link ReplicaKeys#getSnapshotRange}
+   */
+  LoadedState installSnapshot(AppliedPosition position, EngineBatch snapshot) {
+    boolean isDataLost = getMetadata(ReplicaKeys.INSTALL_MARKER) != null;
+    EngineBatch batch = isDataLost ? createDataDeletion() : new EngineBatch();
+    RepairProgress progress =
+        isDataLost
+            ? RepairProgress.NEVER_REPAIRED.restartRepair(keys, 0)
+            : repairProgress.restartRepair(keys, keys.readAppliedIndex(engine));
+    keys.getSnapshotRange().addDeletion(batch);
+    keys.getMetadataRange(ReplicaKeys.RANGE_HINT, ReplicaKeys.REPAIR).addDeletion(batch);
+    snapshot.accept(batch);
+    putMetadata(ReplicaKeys.REPAIR, progress.encodeToBytes(), batch);
+    putMetadata(ReplicaKeys.POSITION, PositionFormat.encodePosition(position), batch);
+    batch.delete(KeySpace.METADATA, keys.createKey(ReplicaKeys.INSTALL_MARKER));
+    engine.write(batch);
+    return loadState();
   }
 
-  /** Marks the replica as incomplete, and stores {@code position} unless it is null. */
-  void markIncomplete(@Nullable AppliedPosition position) {
+  /**
+   * Writes {@code chunk} with the new progress, and returns whether that has completed the repair.
+   * It ignores a chunk that follows one whose write has met damage.
+   */
+  boolean writeRepairChunk(RepairChunk chunk) {
+    boolean isContiguous =
+        Arrays.equals(chunk.startKey(), repairProgress.nextKey())
+            || Arrays.equals(chunk.startKey(), chunkEndKey);
+    chunkEndKey = null;
+    if (repairProgress.isComplete() || chunk.phase() != repairProgress.phase() || !isContiguous) {
+      return false;
+    }
+    long appliedIndex = keys.readAppliedIndex(engine);
+    EngineBatch batch = new EngineBatch();
+    long recordCount = repairProgress.queueRecordCount();
+    if (chunk.phase() == RepairProgress.Phase.OUTCOMES) {
+      OutcomeRepair.writeEntries(chunk, engine, batch);
+    } else {
+      RowRepair rows =
+          new RowRepair(engine, garbageCollector, deletedRangeWriter, appliedIndex, batch);
+      recordCount =
+          garbageCollector.addRepairRecords(recordCount, () -> rows.writeRows(chunk.differences()));
+    }
+    repairProgress = repairProgress.advanceTo(keys, chunk.endKey(), appliedIndex, recordCount);
+    putMetadata(ReplicaKeys.REPAIR, repairProgress.encodeToBytes(), batch);
+    engine.write(batch);
+    chunkEndKey = chunk.endKey();
+    deletedRangeWriter.runProbes(storedBounds.gcVersion());
+    return repairProgress.isComplete();
+  }
+
+  /** Deletes everything but the position, so that the replica needs a snapshot. */
+  void deleteData() {
+    markDataLost(null);
+    engine.write(createDataDeletion());
+  }
+
+  /** Marks the replica's data as lost, and stores {@code position} unless it is null. */
+  void markDataLost(@Nullable AppliedPosition position) {
     EngineBatch batch = new EngineBatch();
     putMetadata(ReplicaKeys.INSTALL_MARKER, new byte[0], batch);
     if (position != null) {
       putMetadata(ReplicaKeys.POSITION, PositionFormat.encodePosition(position), batch);
     }
     engine.write(batch);
-  }
-
-  LoadedState finishInstall(AppliedPosition position) {
-    if (!isOldDataDeleted) {
-      throw new CorruptStorageException(
-          engine.toString(), "the old rows of " + keys + " cannot be found");
-    }
-    EngineBatch batch = new EngineBatch();
-    putMetadata(ReplicaKeys.POSITION, PositionFormat.encodePosition(position), batch);
-    batch.delete(KeySpace.METADATA, keys.createKey(ReplicaKeys.INSTALL_MARKER));
-    engine.write(batch);
-    return loadState();
   }
 
   void deleteReplica() {

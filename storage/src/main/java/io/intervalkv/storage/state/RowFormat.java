@@ -94,6 +94,28 @@ final class RowFormat {
     return reader.getPosition();
   }
 
+  static boolean hasSortKey(byte[] rowKey) {
+    // An empty sort key consists of its terminator.
+    return rowKey.length > findSortOffset(rowKey) + 2 + Long.BYTES;
+  }
+
+  /** Returns whether {@code key} has the structure of a row key. */
+  static boolean isValidRowKey(byte[] key) {
+    if (key.length < MIN_KEY_BYTES
+        || key.length > StorageEngine.MAX_KEY_BYTES
+        || getVersion(key) <= 0) {
+      return false;
+    }
+    int terminatorOffset = key.length - Long.BYTES - 2;
+    int offset = findSortOffset(key);
+    while (offset < terminatorOffset) {
+      if (key[offset++] == 0 && key[offset++] != -1) {
+        return false;
+      }
+    }
+    return offset == terminatorOffset && key[offset] == 0 && key[offset + 1] == SORT_TERMINATOR;
+  }
+
   /** Decodes a user key or a row key. It overwrites {@code scratch}. */
   static Key decodeKey(byte[] rowKey, BinaryWriter scratch) {
     int sortOffset = findSortOffset(rowKey);

@@ -5,8 +5,10 @@ import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.storage.engine.EngineSnapshot;
 import io.intervalkv.storage.file.CorruptStorageException;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A consistent snapshot of one replica, confined to the event loop. It retains disk space until it
@@ -17,10 +19,11 @@ public final class SnapshotReader {
 
   private final BlockingExecutor executor;
   private final EngineSnapshot snapshot;
+  private final ReplicaKeys keys;
   private final ReplicaScanner scanner;
-  private final ChunkScanner chunkScanner;
   private final AppliedPosition position;
   private final Consumer<CorruptStorageException> onDamage;
+  private @Nullable ChunkSource source;
   private boolean isReading;
   private boolean isClosed;
 
@@ -33,7 +36,7 @@ public final class SnapshotReader {
     this.executor = executor;
     this.snapshot = snapshot;
     this.scanner = new ReplicaScanner(keys);
-    this.chunkScanner = new ChunkScanner(scanner);
+    this.keys = keys;
     this.onDamage = onDamage;
     this.position = position;
   }
@@ -66,6 +69,10 @@ public final class SnapshotReader {
                         damageHandler)));
   }
 
+  void setSource(ChunkSource chunkSource) {
+    source = chunkSource;
+  }
+
   public AppliedPosition getPosition() {
     return position;
   }
@@ -76,7 +83,18 @@ public final class SnapshotReader {
    * which the {@link DamageListener} gets.
    */
   public void readChunk(int targetBytes, Consumer<SnapshotChunk> callback) {
-    runScanStep(() -> chunkScanner.readChunk(snapshot, targetBytes), callback);
+    ChunkSource chunkSource = Objects.requireNonNull(source);
+    runScanStep(() -> chunkSource.readChunk(snapshot, targetBytes), callback);
+  }
+
+  /** Creates the query of the next step of a repair, and closes this reader. */
+  void createQuery(int targetBytes, Consumer<RepairQuery> callback) {
+    runScanStep(
+        () -> RepairQuery.createNextQuery(snapshot, keys, targetBytes),
+        query -> {
+          close();
+          callback.accept(query);
+        });
   }
 
   /** Reads all entries, and closes this reader. */

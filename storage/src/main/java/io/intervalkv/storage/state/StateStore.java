@@ -163,7 +163,7 @@ public final class StateStore {
         replica,
         loaded.position(),
         loaded.memoryImage(),
-        loaded.isInstallInterrupted(),
+        loaded.isSnapshotRequired(),
         error != null);
   }
 
@@ -185,7 +185,7 @@ public final class StateStore {
    * stored entries stay until the install. Blocks.
    */
   public static RecoveredReplica requireSnapshot(ReplicaState replica, AppliedPosition position) {
-    replica.getStorage().markIncomplete(position);
+    replica.getStorage().markDataLost(position);
     ReplicaStorage.LoadedState loaded = ReplicaStorage.LoadedState.createIncomplete(position);
     replica.restoreState(loaded);
     return new RecoveredReplica(replica, position, loaded.memoryImage(), true, true);

@@ -65,7 +65,7 @@ final class StoreDamage {
     if (startRewriteCount == rewriteCount) {
       reportDamage(cause);
     }
-    if (replica.isComplete() && suspendedReplicas.add(replica)) {
+    if (replica.isReadable() && suspendedReplicas.add(replica)) {
       notifyHost(replica, DamageListener::onStateUnusable);
       if (firstError == null) {
         resumeReplicas();
@@ -104,7 +104,7 @@ final class StoreDamage {
   /** Returns whether {@code replica} was suspended. */
   boolean resumeReplica(ReplicaState replica) {
     boolean isSuspended = suspendedReplicas.remove(replica);
-    if (isSuspended && replica.isComplete()) {
+    if (isSuspended && replica.isReadable()) {
       notifyHost(replica, DamageListener::onStateIntact);
     }
     return isSuspended;
@@ -144,7 +144,7 @@ final class StoreDamage {
 
   private void resumeReplicas() {
     List<ReplicaState> replicas =
-        suspendedReplicas.stream().filter(ReplicaState::isComplete).toList();
+        suspendedReplicas.stream().filter(ReplicaState::isReadable).toList();
     suspendedReplicas.clear();
     replicas.forEach(replica -> notifyHost(replica, DamageListener::onStateIntact));
   }

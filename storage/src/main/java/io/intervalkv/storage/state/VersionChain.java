@@ -35,6 +35,24 @@ final class VersionChain {
     }
   }
 
+  /** Returns an entry with one version. {@code value} is null for a tombstone. */
+  static byte[] encodeEntry(byte @Nullable [] value) {
+    if (value == null) {
+      return TOMBSTONE_ENTRY;
+    }
+    BinaryWriter writer = new BinaryWriter(value.length + Integer.BYTES);
+    writer.writeVarLong(value.length + 1L);
+    writer.writeRawBytes(value, 0, value.length);
+    return writer.toByteArray();
+  }
+
+  /** Returns an entry with only the head of {@code entry}. */
+  static byte[] removeHistory(byte[] entry) {
+    BinaryReader reader = new BinaryReader(entry);
+    reader.skipBytes(Math.max(0, reader.readVarInt() - 1));
+    return reader.hasRemaining() ? Arrays.copyOf(entry, reader.getPosition()) : entry;
+  }
+
   /** Accepts an entry or its stub. */
   static boolean startsWithTombstone(byte[] entry) {
     return entry[0] == TOMBSTONE_ENTRY[0];

@@ -148,12 +148,20 @@ final class WriteScheduler {
   }
 
   /**
-   * Is like {@link #submitTask}, but once {@code mayOvertake} holds, {@code task} waits for at most
-   * one ordinary task. Ordinary tasks still run between the groups of priority tasks.
+   * Is like {@link #submitReadingTask}, but once {@code mayOvertake} holds, {@code task} waits for
+   * at most one ordinary task. Ordinary tasks still run between the groups of priority tasks.
    */
-  void submitPriorityTask(
-      long sizeBytes, Runnable task, Runnable callback, BooleanSupplier mayOvertake) {
-    enqueueTask(sizeBytes, createSupplier(task), _ -> callback.run(), mayOvertake);
+  <T> void submitPriorityTask(
+      long sizeBytes,
+      Supplier<T> task,
+      Consumer<T> callback,
+      Consumer<CorruptStorageException> onDamage,
+      BooleanSupplier mayOvertake) {
+    enqueueTask(
+        sizeBytes,
+        () -> CheckedReads.runRead(task, callback, onDamage),
+        Runnable::run,
+        mayOvertake);
   }
 
   private static Supplier<Boolean> createSupplier(Runnable task) {

@@ -103,6 +103,11 @@ final class GroupLogStore implements RaftLogStore {
   }
 
   @Override
+  public LogPosition getBasePosition() {
+    return new LogPosition(group.getBaseIndex(), group.getTerm(group.getBaseIndex()));
+  }
+
+  @Override
   public ReplayLimiter getReplayLimiter() {
     return replayLimiter;
   }

@@ -211,7 +211,10 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
-  /** Reports that a group's state machine is durable through {@code flushedIndex}. */
+  /**
+   * Reports that a group's state machine is durable through {@code flushedIndex}, and that no other
+   * member depends on those entries.
+   */
   public void reportFlushedIndex(int groupId, long flushedIndex) {
     GroupLog group = state.groups.get(groupId);
     if (group != null && flushedIndex > group.flushedIndex) {
@@ -357,6 +360,8 @@ public final class WriteAheadLog implements AutoCloseable {
       }
     }
     recoveredLogs.put(groupId, new RecoveredLog(group.hardState, entries, arePayloadsLoaded));
+    // Other members may need the applied entries, so they stay until the next report.
+    group.flushedIndex = 0;
     return arePayloadsLoaded ? sizeBytes : 0;
   }
 }

@@ -393,17 +393,8 @@ class BitFlipRepairTest {
     }
 
     void installSnapshot(OpenStore source, int shardId) {
-      SnapshotReader reader = source.runtime.awaitResult(source.getReplica(shardId)::openSnapshot);
-      ReplicaState replica = getReplica(shardId);
-      replica.beginInstall();
-      SnapshotChunk chunk;
-      do {
-        chunk = source.runtime.awaitResult(callback -> reader.readChunk(1 << 16, callback));
-        replica.writeSnapshotChunk(chunk.data(), () -> {});
-      } while (!chunk.isLast());
-      reader.close();
-      runtime.<ShardState.MemoryImage>awaitResult(
-          callback -> replica.finishInstall(reader.getPosition(), callback));
+      new RepairSteps(source.runtime, source.getReplica(shardId), runtime, getReplica(shardId))
+          .repairReplica();
     }
 
     /** Each byte of a value is its shard id. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
-import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.memory.MemoryEngine;
 import java.util.ArrayList;
@@ -47,35 +46,12 @@ class CollectionQueueTest {
   }
 
   @Test
-  void splitsAnOversizedRecordOfAnEarlierFormatInASnapshot() {
-    List<byte[]> queueKeys = listQueueKeys(engine);
-    BinaryWriter writer = new BinaryWriter();
-    engine.listKeys(KeySpace.ROWS).forEach(writer::writeBytes);
-    writer.writeLong(VERSION_COUNT);
-    engine.write(
-        batch -> {
-          queueKeys.forEach(key -> batch.delete(KeySpace.METADATA, key));
-          batch.put(KeySpace.METADATA, queueKeys.getFirst(), writer.toByteArray());
-        });
-
-    List<byte[]> chunks = readChunks();
-
-    assertThat(chunks).allMatch(chunk -> chunk.length < 192 << 10);
-    MemoryEngine targetEngine = new MemoryEngine();
-    ReplicaState target = openReplica(targetEngine);
-    target.beginInstall();
-    chunks.forEach(chunk -> target.writeSnapshotChunk(chunk, () -> {}));
-    runtime.runUntilIdle();
-    verifyQueueOrder(targetEngine);
-  }
-
-  @Test
   void boundsTheKeyBytesOfACollectionStep() {
     int rowCount = engine.listKeys(KeySpace.ROWS).size();
     GarbageCollector collector = new GarbageCollector(state.getKeys());
     RetentionBounds bounds = RetentionBounds.INITIAL.raiseGcVersion(VERSION_COUNT);
 
-    engine.write(batch -> collector.collectGarbage(engine, bounds, batch));
+    engine.write(batch -> collector.collectGarbage(engine, bounds, 0, batch));
 
     int deletedCount = rowCount - engine.listKeys(KeySpace.ROWS).size();
     assertThat(deletedCount * KEY.getSizeBytes()).isBetween(1 << 20, 3 << 20);
@@ -89,14 +65,8 @@ class CollectionQueueTest {
   }
 
   private List<byte[]> readChunks() {
-    SnapshotReader snapshot = runtime.awaitResult(state::openSnapshot);
-    List<byte[]> chunks = new ArrayList<>();
-    SnapshotChunk chunk;
-    do {
-      chunk = runtime.awaitResult(callback -> snapshot.readChunk(128 << 10, callback));
-      chunks.add(chunk.data());
-    } while (!chunk.isLast());
-    return chunks;
+    return new RepairSteps(runtime, state, runtime, openReplica(new MemoryEngine()))
+        .repairReplica();
   }
 
   private static List<byte[]> listQueueKeys(MemoryEngine engine) {

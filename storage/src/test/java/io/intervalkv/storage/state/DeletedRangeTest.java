@@ -71,16 +71,9 @@ class DeletedRangeTest {
     openReplica(engine);
     assertCheapScans(lastVersion, List.of());
 
-    SnapshotReader snapshot = runtime.awaitResult(state::openSnapshot);
+    ReplicaState source = state;
     openReplica(new MemoryEngine());
-    state.beginInstall();
-    SnapshotChunk chunk;
-    do {
-      chunk = runtime.awaitResult(callback -> snapshot.readChunk(1 << 20, callback));
-      state.writeSnapshotChunk(chunk.data(), () -> {});
-    } while (!chunk.isLast());
-    runtime.<ShardState.MemoryImage>awaitResult(
-        callback -> state.finishInstall(ShardModel.getPosition(lastVersion), callback));
+    new RepairSteps(runtime, source, runtime, state).repairReplica();
     assertCheapScans(lastVersion, List.of());
   }
 

@@ -93,9 +93,35 @@ class KeyFilterTest {
   @Test
   void answersNothingAfterItsDataIsDiscarded() {
     insertKeys(10);
-    state.beginInstall();
+    state.deleteData();
     runtime.runUntilIdle();
     assertThat(countFalsePositives()).isEqualTo(1000);
+  }
+
+  @Test
+  void containsTheRowsOfARepairThatFollowAppliedEntries() {
+    List<Key> keys = insertKeys(100);
+    ReplicaState source = state;
+    state =
+        StateStore.openStore(
+                runtime,
+                new MemoryEngine(),
+                new StateExecutors(runtime, runtime, runtime),
+                store.getSettings())
+            .openReplica(1, new HashRange(0, HashRange.SPACE_SIZE))
+            .state();
+    RepairSteps steps = new RepairSteps(runtime, source, runtime, state);
+    steps.installSnapshot();
+    markApplied();
+    runtime.runUntilIdle();
+    steps.finishRepair();
+
+    markApplied();
+    runtime.runUntilIdle();
+    markApplied();
+    runtime.runUntilIdle();
+    assertThat(keys).allMatch(state::mayContainKey);
+    assertThat(countFalsePositives()).isLessThan(50);
   }
 
   @ParameterizedTest

@@ -28,7 +28,7 @@ final class ModelNode {
     final ShardModel model;
     ReplicaState state;
     int appliedIndex;
-    boolean isIncomplete;
+    boolean isUnusable;
     int failureCount;
 
     Replica(ShardModel model) {
@@ -38,28 +38,32 @@ final class ModelNode {
 
     @Override
     public void onStateUnusable() {
-      isIncomplete = true;
+      isUnusable = true;
       failureCount++;
     }
 
     @Override
     public void onStateIntact() {
-      isIncomplete = false;
+      isUnusable = false;
     }
 
     void openState() {
       RecoveredReplica recovered = store.openReplica(model.shardId, model.hashRange);
       state = recovered.state();
       state.setDamageListener(this);
-      isIncomplete = recovered.isInstallInterrupted();
+      isUnusable = recovered.isSnapshotRequired();
       AppliedPosition position = recovered.appliedPosition();
       appliedIndex = position == null ? 0 : (int) position.position().index();
       if (position != null) {
         assertThat(position).isEqualTo(ShardModel.getPosition(appliedIndex));
       }
-      if (!isIncomplete) {
+      if (!isUnusable) {
         verifyImage(recovered.memoryImage());
       }
+    }
+
+    boolean isServing() {
+      return !isUnusable && state.isComplete();
     }
 
     void verifyImage(ShardState.MemoryImage image) {

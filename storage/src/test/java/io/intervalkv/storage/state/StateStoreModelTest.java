@@ -3,14 +3,20 @@ package io.intervalkv.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
 import io.intervalkv.storage.memory.MemoryEngine;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -20,9 +26,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs two nodes through the same logs, with crashes, damage, snapshot installs and deletions. */
+/** Runs two nodes through the same logs, with crashes, damage, repairs and deletions. */
 class StateStoreModelTest {
-  private static final int STEP_COUNT = 600;
+  private static final int STEP_COUNT = 1200;
 
   private final Map<String, Long> checksumsByPosition = new HashMap<>();
   private RandomGenerator random;
@@ -146,12 +152,18 @@ class StateStoreModelTest {
     int choice = random.nextInt(100);
     if (choice < 2) {
       node.crashAndRestart();
-    } else if (choice < 5 || replica.isIncomplete) {
+    } else if (choice < 5 || replica.isUnusable) {
       installSnapshot(peer, node, shardIndex);
     } else if (choice < 6 && random.nextInt(3) == 0) {
       recreateReplica(node, replica);
     } else if (choice < 9) {
       node.store.flush(() -> {});
+    } else if (!replica.isServing()) {
+      if (choice < 60) {
+        runRepairStep(peer, node, shardIndex);
+      } else {
+        replica.applyEntry();
+      }
     } else if (choice < 20) {
       replica.startRowCheck();
     } else if (choice < 24) {
@@ -185,53 +197,124 @@ class StateStoreModelTest {
     node.runtime.awaitCompletion(replica.state::delete);
     replica.openState();
     assertThat(replica.appliedIndex).isZero();
-    assertThat(replica.isIncomplete).isFalse();
+    assertThat(replica.isUnusable).isFalse();
   }
 
-  /** Leaves some installs unfinished, so that they are restarted or interrupted by a crash. */
+  /** The target skips some entries, also during an earlier repair. */
   private void installSnapshot(ModelNode sender, ModelNode receiver, int shardIndex) {
     ModelNode.Replica source = sender.replicas.get(shardIndex);
     ModelNode.Replica target = receiver.replicas.get(shardIndex);
-    if (source.isIncomplete || target.state.isAwaitingRewrite() || sender.hasDamage()) {
+    if (!source.isServing() || target.state.isAwaitingRewrite() || sender.hasDamage()) {
       return;
     }
-    do {
+    int minIndex = Math.max(source.appliedIndex, target.appliedIndex) + 1 + random.nextInt(6);
+    while (source.appliedIndex < minIndex) {
       source.applyEntry();
-    } while (source.appliedIndex <= target.appliedIndex);
+    }
     int snapshotIndex = source.appliedIndex;
-    SnapshotReader reader = sender.runtime.awaitResult(source.state::openSnapshot);
-    assertThat(reader.getPosition()).isEqualTo(ShardModel.getPosition(snapshotIndex));
-    source.applyEntry();
-    target.state.beginInstall();
-    target.isIncomplete = true;
-    SnapshotChunk chunk;
-    do {
-      int targetBytes = 1 + random.nextInt(5000);
-      chunk = sender.runtime.awaitResult(callback -> reader.readChunk(targetBytes, callback));
-      target.state.writeSnapshotChunk(chunk.data(), () -> {});
+    List<byte[]> chunks =
+        new RepairSteps(sender.runtime, source.state, receiver.runtime, target.state)
+            .readChunks(RepairQuery.createSnapshotQuery(0));
+    List<ShardState.MemoryImage> images = new ArrayList<>();
+    target.state.installSnapshot(ShardModel.getPosition(snapshotIndex), chunks, images::add);
+    target.isUnusable = true;
+    if (random.nextInt(10) == 0) {
       receiver.runtime.runStep();
-    } while (!chunk.isLast() && !target.state.isAwaitingRewrite() && random.nextInt(15) != 0);
-    reader.close();
-    if (chunk.isLast() && !target.state.isAwaitingRewrite()) {
-      List<ShardState.MemoryImage> images = new ArrayList<>();
-      target.state.finishInstall(reader.getPosition(), images::add);
-      int failureCount = target.failureCount;
-      receiver.runtime.runUntil(() -> !images.isEmpty() || target.failureCount > failureCount);
-      if (images.isEmpty()) {
-        return;
-      }
+      receiver.crashAndRestart();
+    } else if (runUntilResult(receiver, target, images)) {
       target.appliedIndex = snapshotIndex;
-      target.isIncomplete = false;
+      target.isUnusable = false;
       target.verifyImage(images.getFirst());
       assertThat(target.state.getFlushedIndex()).isEqualTo(snapshotIndex);
-    } else if (random.nextBoolean()) {
-      receiver.crashAndRestart();
+    }
+  }
+
+  /** Returns false if the replica has met damage instead. */
+  private static boolean runUntilResult(
+      ModelNode node, ModelNode.Replica replica, List<?> results) {
+    int failureCount = replica.failureCount;
+    node.runtime.runUntil(() -> !results.isEmpty() || replica.failureCount > failureCount);
+    return replica.failureCount == failureCount;
+  }
+
+  /** Both replicas apply entries between all parts of the step, and some steps end early. */
+  private void runRepairStep(ModelNode sender, ModelNode receiver, int shardIndex) {
+    ModelNode.Replica source = sender.replicas.get(shardIndex);
+    ModelNode.Replica target = receiver.replicas.get(shardIndex);
+    ReplicaRepair repair = target.state.getRepair();
+    if (!source.isServing() || sender.hasDamage() || !repair.needsStep()) {
+      return;
+    }
+    List<RepairQuery> queries = new ArrayList<>();
+    repair.startStep(1 + random.nextInt(1000), queries::add);
+    if (runUntilResult(receiver, target, queries)) {
+      applyEntries(source, queries.getFirst().minIndex());
+      SnapshotReader reader =
+          sender.runtime.awaitResult(
+              callback -> source.state.openSnapshot(queries.getFirst().data(), callback));
+      long sourceIndex = reader.getPosition().position().index();
+      boolean isContinued = true;
+      while (isContinued) {
+        applyEntries(source, 0);
+        int targetBytes = 1 + random.nextInt(5000);
+        SnapshotChunk chunk =
+            sender.runtime.awaitResult(callback -> reader.readChunk(targetBytes, callback));
+        applyEntries(target, sourceIndex);
+        if (target.isUnusable) {
+          break;
+        }
+        List<Boolean> writes = new ArrayList<>();
+        repair.writeChunk(chunk.data(), sourceIndex, () -> writes.add(true));
+        isContinued =
+            runUntilResult(receiver, target, writes) && !chunk.isLast() && random.nextInt(15) != 0;
+      }
+      reader.close();
+    }
+    repair.finishStep();
+  }
+
+  private void applyEntries(ModelNode.Replica replica, long minIndex) {
+    long endIndex = Math.max(minIndex, replica.appliedIndex) + random.nextInt(3) / 2;
+    while (replica.appliedIndex < endIndex && !replica.isUnusable) {
+      replica.applyEntry();
+    }
+  }
+
+  /** Each superseded row and each tombstone must be in the queue of the garbage collector. */
+  private static void verifyNoGarbage(ModelNode node, ModelNode.Replica replica) {
+    ReplicaKeys keys = replica.state.getKeys();
+    Set<ByteBuffer> queuedKeys = new HashSet<>();
+    try (EngineCursor cursor = node.engine.openCursor(KeySpace.METADATA)) {
+      KeyRange queue = keys.getMetadataRange(ReplicaKeys.GC_QUEUE, ReplicaKeys.GC_QUEUE + 1);
+      for (boolean isValid = cursor.seek(queue.startKey(), queue.endKey());
+          isValid;
+          isValid = cursor.next()) {
+        byte[] queueRecord = cursor.getValue();
+        BinaryReader reader = new BinaryReader(queueRecord, 0, queueRecord.length - Long.BYTES);
+        while (reader.hasRemaining()) {
+          queuedKeys.add(ByteBuffer.wrap(reader.readBytes()));
+        }
+      }
+    }
+    try (EngineCursor cursor = node.engine.openCursor(KeySpace.ROWS)) {
+      byte[] previousKey = {};
+      for (boolean isValid = cursor.seek(previousKey, RowFormat.END_KEY);
+          isValid;
+          isValid = cursor.next()) {
+        byte[] key = cursor.getKey();
+        if (keys.isRowKey(key)
+            && (RowFormat.hasSameUserKey(key, previousKey)
+                || VersionChain.startsWithTombstone(cursor.getValue()))) {
+          assertThat(queuedKeys).contains(ByteBuffer.wrap(key));
+        }
+        previousKey = key;
+      }
     }
   }
 
   private static ReplicaChecksum catchUpAndVerify(ModelNode node, int shardIndex, int finalIndex) {
     ModelNode.Replica replica = node.replicas.get(shardIndex);
-    if (replica.isIncomplete) {
+    if (!replica.isServing()) {
       recreateReplica(node, replica);
     }
     while (replica.appliedIndex < finalIndex) {
@@ -239,6 +322,7 @@ class StateStoreModelTest {
     }
     node.runtime.runUntilIdle();
     assertThat(replica.state.getAppliedIndex()).isEqualTo(finalIndex);
+    verifyNoGarbage(node, replica);
     replica.startRowCheck();
     replica.startOutcomeCheck();
     replica.startPreloadCheck(new byte[0]);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
-import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
@@ -324,76 +323,24 @@ class StateStoreTest {
   }
 
   @Test
-  void keepsPositionOfInterruptedInstall() {
+  void keepsPositionAfterDeletionOfItsData() {
     state.putRow(KEY, 1, new byte[1], 0);
     state.putHeader(ID);
     writeEntry();
     List<String> callbackNames = new ArrayList<>();
     state.readRows(List.of(new RowQuery(KEY, 1)), 1, 1, _ -> callbackNames.add("read"));
     state.runAfterWritten(() -> callbackNames.add("written"));
-    state.beginInstall();
+    state.deleteData();
     runtime.awaitCompletion(store::flush);
     runtime.runUntilIdle();
     assertThat(callbackNames).isEmpty();
     engine.simulateCrash(random);
 
     RecoveredReplica recovered = openReplica(null);
-    assertThat(recovered.isInstallInterrupted()).isTrue();
+    assertThat(recovered.isSnapshotRequired()).isTrue();
     assertThat(recovered.appliedPosition()).isEqualTo(ShardModel.getPosition(1));
     assertThat(countEntries(KeySpace.ROWS)).isZero();
-    assertThatThrownBy(() -> state.putHeader(ID)).hasMessageContaining("INTERRUPTED");
-  }
-
-  @Test
-  void writesChunksAfterDeletionAndBeforeQueuedTasksOfOtherReplicas() {
-    state.putRow(KEY, 1, new byte[10], 0);
-    markApplied();
-    SnapshotReader reader = runtime.awaitResult(state::openSnapshot);
-    byte[] chunk =
-        runtime.<SnapshotChunk>awaitResult(callback -> reader.readChunk(1000, callback)).data();
-    runtime.runUntilIdle();
-    List<String> callbackNames = new ArrayList<>();
-    Consumer<String> submitTask =
-        name -> store.getWriteScheduler().submitTask(0, () -> {}, () -> callbackNames.add(name));
-
-    List.of("task1", "task2").forEach(submitTask);
-    state.beginInstall();
-    List.of("task3", "task4", "task5").forEach(submitTask);
-    state.writeSnapshotChunk(
-        chunk,
-        () -> {
-          callbackNames.add("chunk1");
-          state.writeSnapshotChunk(chunk, () -> callbackNames.add("chunk3"));
-        });
-    state.writeSnapshotChunk(chunk, () -> callbackNames.add("chunk2"));
-    runtime.runUntilIdle();
-
-    assertThat(callbackNames)
-        .containsExactly("task1", "task2", "chunk1", "chunk2", "task3", "chunk3", "task4", "task5");
-    assertThat(countEntries(KeySpace.ROWS)).isEqualTo(1);
-  }
-
-  @Test
-  void rejectsMalformedAndForeignChunks() {
-    state.putRow(KEY, 1, new byte[10], 0);
-    markApplied();
-    SnapshotReader reader = runtime.awaitResult(state::openSnapshot);
-    byte[] chunk =
-        runtime.<SnapshotChunk>awaitResult(callback -> reader.readChunk(1000, callback)).data();
-    ReplicaState otherShard = store.openReplica(2, HashRange.EMPTY).state();
-    otherShard.beginInstall();
-    assertThatThrownBy(() -> otherShard.writeSnapshotChunk(chunk, () -> {}))
-        .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("does not belong to shardId=2");
-
-    state.beginInstall();
-    byte[] truncatedChunk = Arrays.copyOf(chunk, chunk.length - 1);
-    assertThatThrownBy(() -> state.writeSnapshotChunk(truncatedChunk, () -> {}))
-        .isInstanceOf(MalformedDataException.class);
-    assertThatThrownBy(() -> state.writeSnapshotChunk(new byte[] {9}, () -> {}))
-        .hasMessageContaining("format version 9");
-    runtime.runUntilIdle();
-    assertThat(countEntries(KeySpace.ROWS)).isZero();
+    assertThatThrownBy(() -> state.putHeader(ID)).hasMessageContaining("LOST");
   }
 
   @Test

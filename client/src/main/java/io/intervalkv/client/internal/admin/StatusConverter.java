@@ -77,6 +77,7 @@ final class StatusConverter {
       case CANDIDATE -> ReplicaDetails.Role.CANDIDATE;
       case RECOVERING -> ReplicaDetails.Role.RECOVERING;
       case LAGGING -> ReplicaDetails.Role.LAGGING;
+      case REPAIRING -> ReplicaDetails.Role.REPAIRING;
       case DAMAGED -> ReplicaDetails.Role.DAMAGED;
     };
   }

@@ -1,0 +1,89 @@
+# Repair in place
+
+## Problem
+
+A replica whose next entry had been truncated got a snapshot of the whole shard. The install first deleted the replica, and the receiver dropped all
+entries until it ended. These figures are from a review of `678d0f45`, with 3.4 GB per node and 10 MB/s of updates:
+
+- A node that was down for 40 s missed 0.6 GB, and received 4.5 GB.
+- A pause of 7 s at 70% of a copy made it send 850 MB for a shard of 492 MB.
+- All voters retained the log during a copy. Its replay afterwards was not paced, and 81 to 94% of the reservations failed for 4 s.
+
+Five known issues had the same cause: a receiver counted in no quorum, and a copy needed space for the log of its whole duration.
+
+## Design
+
+Applying an entry reads nothing from disk, and a version of a row never changes. So a replica can apply new entries before it has its old rows.
+
+1. The leader lacks the member's next entry, and says so. The member fetches a *snapshot*: only the bounds, the header and the undecided votes.
+2. One batch installs it, and marks the replica as *incomplete*. Rows and outcomes stay. From now on the replica stores, acknowledges and applies entries.
+3. In each *step*, the replica lists its row versions in the next range. Any complete member answers with the versions that the list lacks, and with
+   the deletions of those that are garbage. Each chunk is written in one batch with the cursor.
+4. After the last chunk and a flush, the replica is complete.
+
+A move is a repair with empty lists. A second gap installs another snapshot and compares from the start, which again transfers only differences.
+
+## Safety
+
+**What an incomplete replica may do.** It votes, and its acknowledgements count toward commits, because both depend only on its log. It answers no
+request, is no source, is never promoted, and never becomes a ready leader. It campaigns only after its log has made it refuse a candidate, and then only
+hands that log to a complete voter. A replica with a damaged state is treated alike.
+
+**When entries may be truncated.** The *secured index* is the highest committed index that a majority of the voters has reported beside durably complete
+states. The leader computes it from heartbeat responses, and announces it. Every replica keeps all entries after the secured index that it knows. After a restart it knows 0.
+
+**When a complete replica becomes incomplete.** Only if it lacks an entry that the leader does not store. The offer names that entry, and the receiver checks
+it again at the install, so a delayed offer does nothing. After a conflict, the leader probes at the start of its store before it gives up.
+
+**Why interruptions plus one lost disk lose no shard.** Let X be the highest index that was ever secured, and M the majority that held it.
+
+1. A leader lacks an entry only if it is at or below X, or at or below the leader's own snapshot. With three replicas, a snapshot for one member is committed by the other two, which are M, so it is secured too.
+   Members of M hold X, so none of them becomes incomplete. Restarts, partitions and changes of the leader do not affect this: progress and completeness are stored with the data.
+2. A commit above X is in the logs of a majority, and none of them has truncated an entry above X.
+3. After the loss of one disk, a complete member of M remains, and so does a holder of the last commit. Raft elects a holder. If it is incomplete, it
+   replicates its log to the complete one, which takes over and is the source for both others.
+
+With five replicas, a second snapshot can be above X. At most one other member is incomplete, so two complete members hold that snapshot's index, and one lost disk
+leaves one. If both are lost, only the member with the earlier snapshot can fill the remaining complete one. So an incomplete leader that cannot reach any complete
+voter's log steps down. A disk counts as lost until its replicas are complete again, and not only until they are admitted.
+
+**Space.** While the secured index stalls, the logs grow. If the leader or the incomplete member is short of space, that member stops counting toward commits
+until it is complete. Before this change, it never counted.
+
+**Why the rows are right.** Let the receiver list at index L, the source answer at S, and the receiver write at W. The step waits so that L ≤ S ≤ W, and no
+apply is paused. The receiver collects no garbage between L and W.
+
+- A listed version that the source does not require is garbage at S, and so at W.
+- A version that the receiver still lacks at W is from before its snapshot, so no later batch writes it. Any later tombstone is still there.
+- An added version queues the deletion of its predecessor, like an applied one. Those records are out of log order. So up to the end of the repair, the collector
+  deletes a tombstone together with all older rows of its key.
+- The install drops the deleted ranges, and added rows split new ones. The key filter is built after the repair.
+
+The key of an outcome entry has the index of its batch, so the source sends the entries above the receiver's old position. The receiver drops the records that it has.
+That trusts its old outcomes, which is wrong after a confirmation that accepted the loss of commits that it had applied. Such a node must return empty.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Install beside the old state | Twice the space, and a generation in each row key. Not built |
+| Digests per range | Hashed writes modify every range. Not built |
+| Send the rows above a version | Log order is not version order, and tombstones expire. Wrong |
+| The leader logs each range, and the receiver pauses its apply there | The design review's proposal. It needs a new command, and buffers the entries of each pause. Not built |
+| The source lists, and the receiver fetches | An empty receiver would get each key three times, and a returning one all keys. Not built |
+| **The receiver lists, and both only wait for each other's index** | Chosen. A list takes about the size of the keys, and reads large values only above the gc version |
+| An incomplete replica counts in no commit | No secured index, but a second failure stops the shard for the whole repair. Not built |
+| Only incomplete replicas retain, and the leader refuses a second snapshot | A new leader cannot tell whether a dead member is complete. Not built |
+
+The log still serves a short absence: the leader retains it for 30 s while space allows. A longer replay would apply every superseded write, without pacing.
+
+## What the tests found
+
+- **Six of the first 300 seeds had missing outcomes.** A repair continued at an engine key of its previous source. The next source had other batches, and so
+  had records of that bucket under a lower key. A query now starts at a bucket. The model test has one source, and had passed.
+- **Six of 5,000 Raft seeds ended with two incomplete replicas and an empty one.** The test counted a lost disk as healthy once it was admitted, and
+  destroyed a second one. An admission used to imply a complete state. With the definition above, 40,000 seeds pass.
+- A source with a hung disk still answered, so each step waited 2 minutes for it. A receiver now changes the source after 5 s without a chunk, and doubles that limit each time.
+- By reading: a leader did not know the term before its first stored entry. A member that ended exactly at an incomplete leader's snapshot could then never be filled.
+
+The election of all voters that admitted a process beside a snapshot receiver is deleted, with its two known issues.

@@ -1,0 +1,337 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.raft.AppliedPosition;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.PeerFrame.RepairData;
+import io.intervalkv.server.peer.PeerFrame.RepairRequest;
+import io.intervalkv.server.peer.PeerFrame.RepairStatus;
+import io.intervalkv.storage.state.RepairQuery;
+import io.intervalkv.storage.state.ReplicaState;
+import io.intervalkv.storage.state.ShardState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repairs one replica whose log has a gap, or whose state is lost. It installs the leader's
+ * snapshot, and then fetches what differs from any complete member, one range per step. All
+ * progress is in the replica's state, so a failed step only repeats its unwritten part. See
+ * journal/repair-in-place.md.
+ */
+final class RepairReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairReceiver.class);
+
+  /** The size of a query, in chunks. */
+  private static final int QUERY_CHUNK_COUNT = 2;
+
+  /** The replica's host, which owns its state machine. */
+  interface Listener {
+    /** Precedes the install. The state machine must stop reading the state. */
+    void onInstallStarted();
+
+    /** Must replace the state machine. No entry after the snapshot has been applied. */
+    void onSnapshotInstalled(AppliedPosition position, ShardState.MemoryImage image);
+  }
+
+  private static final class Step {
+    /** The term in which a snapshot is fetched, or 0 in a step that repairs a range. */
+    final long snapshotTerm;
+
+    final List<byte[]> snapshotChunks = new ArrayList<>();
+
+    /** Null while the query is being created. */
+    @Nullable RepairFetch fetch;
+
+    Step(long snapshotTerm) {
+      this.snapshotTerm = snapshotTerm;
+    }
+  }
+
+  private final ReplicaEnvironment environment;
+  private final RepairSettings settings;
+  private final RaftReplica raft;
+  private final ReplicaState state;
+  private final MemberPeers peers;
+  private final CopySpaceBudget spaceBudget;
+  private final Supplier<ShardInfo> shardSupplier;
+  private final Listener listener;
+  private @Nullable Step step;
+  private boolean isRepairing;
+  private boolean isClosed;
+  private boolean hasLoggedSpaceShortage;
+  private long nextStepNanos = Long.MIN_VALUE;
+  private int failureCount;
+
+  /** Doubles with each expiry, so that a repair also finishes if all sources are slow. */
+  private long sourceTimeoutNanos;
+
+  private long receivedBytes;
+
+  RepairReceiver(
+      ReplicaEnvironment environment,
+      RepairSettings settings,
+      RaftReplica raft,
+      ReplicaState state,
+      MemberPeers peers,
+      Supplier<ShardInfo> shardSupplier,
+      Listener listener) {
+    this.environment = environment;
+    this.settings = settings;
+    this.raft = raft;
+    this.state = state;
+    this.peers = peers;
+    this.spaceBudget = environment.getCopySpaceBudget();
+    this.shardSupplier = shardSupplier;
+    this.listener = listener;
+    sourceTimeoutNanos = settings.silenceTimeout().toNanos();
+    isRepairing = state.isReadable() && !state.isComplete();
+  }
+
+  void handleData(Peer sender, RepairData data) {
+    if (step != null && step.fetch != null) {
+      step.fetch.handleData(sender, data, getNanos());
+      advanceRepair();
+    }
+  }
+
+  void handleStatus(Peer sender, RepairStatus status) {
+    if (step != null && step.fetch != null) {
+      step.fetch.handleStatus(sender, status, getNanos());
+      advanceRepair();
+    }
+  }
+
+  /** Called in each tick, and after each event of a step. */
+  void advanceRepair() {
+    if (isClosed || state.isAwaitingRewrite()) {
+      return;
+    }
+    if (isRepairing && state.isComplete()) {
+      finishRepair();
+    }
+    long snapshotTerm = raft.needsSnapshot() ? raft.getTerm() : 0;
+    if (step != null && step.snapshotTerm != snapshotTerm) {
+      endStep();
+    }
+    if (step != null) {
+      continueStep(step);
+    }
+    if (step != null || getNanos() < nextStepNanos) {
+      return;
+    }
+    if (raft.needsSnapshot()) {
+      startSnapshotStep(raft.getTerm());
+    } else if (state.isReadable() && state.getRepair().needsStep()) {
+      startRangeStep();
+    }
+  }
+
+  /** Keeps an install that is finishing from writing to the log of a deleted replica. */
+  void close() {
+    isClosed = true;
+    endStep();
+  }
+
+  /** Ends the present step, also when the state is damaged. */
+  void endStep() {
+    if (step != null && step.snapshotTerm == 0 && state.isReadable()) {
+      state.getRepair().finishStep();
+    }
+    step = null;
+  }
+
+  /** Returns whether a copy may start. Only that of a move's target is optional. */
+  boolean admitCopy() {
+    if (!isCopyOptional() || spaceBudget.admitCopy(getNanos())) {
+      return true;
+    }
+    logSpaceShortage();
+    return false;
+  }
+
+  private void startSnapshotStep(long term) {
+    if (admitCopy()) {
+      step = new Step(term);
+      sendQuery(
+          step,
+          peers.getPeer(raft.getLeaderId()),
+          RepairQuery.createSnapshotQuery(raft.getAppliedIndex()));
+    }
+  }
+
+  private void startRangeStep() {
+    Peer source = hasSpaceForChunk() ? selectSource() : null;
+    if (source == null) {
+      return;
+    }
+    Step newStep = new Step(0);
+    step = newStep;
+    state
+        .getRepair()
+        .startStep(
+            QUERY_CHUNK_COUNT * settings.chunkBytes(),
+            query -> {
+              if (newStep.equals(step)) {
+                sendQuery(newStep, source, query);
+              }
+            });
+  }
+
+  /** Prefers the followers, which serve no requests, and changes the source after a failure. */
+  private @Nullable Peer selectSource() {
+    List<Integer> sourceIds = new ArrayList<>(raft.getMembership().voters());
+    Collections.rotate(sourceIds, shardSupplier.get().shardId());
+    sourceIds.removeIf(id -> id == raft.getMemberId() || !peers.getPeer(id).isResponsive());
+    sourceIds.sort(Comparator.comparing(id -> id == raft.getLeaderId()));
+    return sourceIds.isEmpty()
+        ? null
+        : peers.getPeer(sourceIds.get(Math.floorMod(failureCount, sourceIds.size())));
+  }
+
+  private void sendQuery(Step newStep, Peer source, RepairQuery query) {
+    // A random id also differs from those of this member's earlier processes.
+    long queryId = environment.getEventLoop().getRandom().nextLong();
+    RepairRequest request = new RepairRequest(shardSupplier.get().shardId(), queryId, query);
+    newStep.fetch = new RepairFetch(settings, source, request, getNanos());
+    environment.countEvent("repair_steps");
+  }
+
+  private void continueStep(Step current) {
+    RepairFetch fetch = current.fetch;
+    if (fetch == null) {
+      return;
+    }
+    if (current.snapshotTerm != 0) {
+      collectSnapshot(current, fetch);
+    } else if (hasSpaceForChunk()) {
+      writeChunks(current, fetch);
+    } else {
+      endStep();
+    }
+    if (!current.equals(step)) {
+      return;
+    }
+    long nowNanos = getNanos();
+    boolean isSourceStalled = fetch.isSourceStalled(sourceTimeoutNanos, nowNanos);
+    if (fetch.isFinished()) {
+      endStep();
+    } else if (isSourceStalled || fetch.hasFailed(nowNanos)) {
+      sourceTimeoutNanos *= isSourceStalled ? 2 : 1;
+      environment.countEvent("repair_steps_failed");
+      failureCount += current.snapshotTerm == 0 ? 1 : 0;
+      nextStepNanos = nowNanos + settings.retryDelay().toNanos();
+      endStep();
+    } else {
+      fetch.sendCredit(nowNanos);
+    }
+  }
+
+  /** The snapshot holds what the state machine keeps in memory anyway. */
+  private void collectSnapshot(Step current, RepairFetch fetch) {
+    for (RepairData chunk; (chunk = fetch.pollChunk(Long.MAX_VALUE)) != null; ) {
+      current.snapshotChunks.add(chunk.data());
+      fetch.recordWrite(getNanos(), getNanos());
+      if (chunk.isLast()) {
+        endStep();
+        installSnapshot(current, chunk.position());
+      }
+    }
+  }
+
+  private void installSnapshot(Step finishedStep, AppliedPosition position) {
+    if (!raft.startSnapshotInstall(finishedStep.snapshotTerm, position)) {
+      nextStepNanos = getNanos() + settings.retryDelay().toNanos();
+      return;
+    }
+    listener.onInstallStarted();
+    state.installSnapshot(
+        position,
+        finishedStep.snapshotChunks,
+        image -> {
+          if (isClosed) {
+            return;
+          }
+          isRepairing = true;
+          listener.onSnapshotInstalled(position, image);
+          raft.finishSnapshotInstall();
+          advanceRepair();
+        });
+  }
+
+  private void writeChunks(Step current, RepairFetch fetch) {
+    for (RepairData chunk; (chunk = fetch.pollChunk(state.getAppliedIndex())) != null; ) {
+      int sizeBytes = chunk.data().length;
+      receivedBytes += sizeBytes;
+      spaceBudget.recordWrite(sizeBytes);
+      state
+          .getRepair()
+          .writeChunk(
+              chunk.data(),
+              chunk.position().position().index(),
+              () -> {
+                long nowNanos = getNanos();
+                nextStepNanos =
+                    environment
+                        .getRepairPacer()
+                        .getReceiveLimit()
+                        .reserveBytes(sizeBytes, nowNanos);
+                fetch.recordWrite(nextStepNanos, nowNanos);
+                if (current.equals(step)) {
+                  advanceRepair();
+                }
+              });
+    }
+  }
+
+  /** A voter's repair pauses on a full disk. An optional copy that does not fit is deleted. */
+  private boolean hasSpaceForChunk() {
+    if (isCopyOptional() && spaceBudget.isExhausted()) {
+      long delayNanos = settings.spaceRetryDelay().toNanos();
+      spaceBudget.delayCopies(
+          getNanos() + delayNanos + environment.getEventLoop().getRandom().nextLong(delayNanos));
+      state.deleteData();
+      raft.suspendStateMachine();
+      return admitCopy();
+    }
+    if (spaceBudget.isExhaustedForVoter()) {
+      logSpaceShortage();
+      return false;
+    }
+    return admitCopy() && !state.isAwaitingSpace();
+  }
+
+  private boolean isCopyOptional() {
+    return ReplicaMover.isCopyOptional(shardSupplier.get(), raft);
+  }
+
+  private void logSpaceShortage() {
+    if (!hasLoggedSpaceShortage) {
+      hasLoggedSpaceShortage = true;
+      LOGGER.warn(
+          "The replica of shard {} waits for free disk space", shardSupplier.get().shardId());
+    }
+  }
+
+  private void finishRepair() {
+    isRepairing = false;
+    raft.finishRepair();
+    environment.countEvent("repairs_finished");
+    LOGGER.info(
+        "Shard {} is complete again, after a repair that has received {} MiB",
+        shardSupplier.get().shardId(),
+        receivedBytes >> 20);
+    receivedBytes = 0;
+    sourceTimeoutNanos = settings.silenceTimeout().toNanos();
+  }
+
+  private long getNanos() {
+    return environment.getEventLoop().getMonotonicNanos();
+  }
+}
