@@ -8,11 +8,14 @@ import io.netty.channel.nio.NioIoOps;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.CancelledKeyException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ClosedSelectorException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -21,27 +24,49 @@ import java.util.function.Consumer;
  * JDK's selector, in which a virtual thread releases its carrier.
  */
 final class ChannelSelector {
-  private final Selector selector;
+  /** The operations for which a channel is ready. */
+  record Event(Registration registration, NioIoOps ops) implements NioIoEvent {}
 
-  /** Filled by the polling thread, and then emptied by the running thread. */
-  private final List<Registration> readyRegistrations = new ArrayList<>(1);
+  private volatile Selector selector = openSelector();
 
-  private final Consumer<SelectionKey> readyKeyHandler = this::addReadyKey;
-  private volatile boolean hasEvents;
-
-  /** Confined to the running thread. */
+  /** Confined to the running thread, like all methods that are neither static nor thread-safe. */
   private long changeCount;
 
-  ChannelSelector() {
+  private final Set<Registration> registrations = new LinkedHashSet<>();
+
+  private static Selector openSelector() {
     try {
-      selector = Selector.open();
+      return Selector.open();
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot open a selector", exception);
     }
   }
 
+  static void closeSelector(Selector selector) {
+    try {
+      selector.close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot close a selector", exception);
+    }
+  }
+
+  /** Thread-safe. */
+  Selector getSelector() {
+    return selector;
+  }
+
+  /** Moves the channels away from a selector whose lock is held. Its poller must close it. */
+  Selector replaceSelector() {
+    Selector replaced = selector;
+    selector = openSelector();
+    registrations.forEach(Registration::moveKey);
+    replaced.wakeup();
+    return selector;
+  }
+
   IoRegistration registerChannel(NioIoHandle handle) throws IOException {
     Registration registration = new Registration(handle);
+    registrations.add(registration);
     handle.registered();
     return registration;
   }
@@ -51,65 +76,45 @@ final class ChannelSelector {
     return changeCount;
   }
 
-  boolean hasEvents() {
-    return hasEvents;
-  }
-
   /**
-   * Requires that {@link #hasEvents} is false.
-   *
    * @param timeoutMillis 0 does not wait, and {@link Long#MAX_VALUE} has no limit
    */
-  void pollEvents(long timeoutMillis) {
+  static List<Event> pollEvents(Selector selector, long timeoutMillis) {
+    List<Event> events = new ArrayList<>(1);
+    Consumer<SelectionKey> collector =
+        key -> {
+          try {
+            events.add(
+                new Event((Registration) key.attachment(), NioIoOps.valueOf(key.readyOps())));
+          } catch (CancelledKeyException exception) {
+            // The running thread has just closed the channel.
+          }
+        };
     try {
       if (timeoutMillis == 0) {
-        selector.selectNow(readyKeyHandler);
+        selector.selectNow(collector);
       } else {
-        selector.select(readyKeyHandler, timeoutMillis == Long.MAX_VALUE ? 0 : timeoutMillis);
+        selector.select(collector, timeoutMillis == Long.MAX_VALUE ? 0 : timeoutMillis);
       }
-      hasEvents = !readyRegistrations.isEmpty();
     } catch (ClosedSelectorException exception) {
       // The loop has terminated.
     } catch (IOException exception) {
       throw new UncheckedIOException("cannot wait for socket events", exception);
     }
+    return events;
   }
 
-  /** Ends the present or the next wait of {@link #pollEvents}. Thread-safe. */
-  void wakeUpPoller() {
-    selector.wakeup();
-  }
-
-  void dispatchEvents() {
-    if (!hasEvents) {
-      return;
-    }
-    try {
-      for (Registration registration : readyRegistrations) {
-        if (registration.isValid()) {
-          registration.handle.handle(registration, registration);
-        }
+  static void dispatchEvents(List<Event> events) {
+    for (Event event : events) {
+      if (event.registration.isValid()) {
+        event.registration.handle.handle(event.registration, event);
       }
-    } finally {
-      readyRegistrations.clear();
-      hasEvents = false;
     }
   }
 
-  void close() throws Exception {
-    for (SelectionKey key : List.copyOf(selector.keys())) {
-      ((Registration) key.attachment()).handle.close();
-    }
-    selector.close();
-  }
-
-  private void addReadyKey(SelectionKey key) {
-    Registration registration = (Registration) key.attachment();
-    try {
-      registration.readyOps = key.readyOps();
-      readyRegistrations.add(registration);
-    } catch (CancelledKeyException exception) {
-      // The running thread has just closed the channel.
+  void closeChannels() throws Exception {
+    for (Registration registration : List.copyOf(registrations)) {
+      registration.handle.close();
     }
   }
 
@@ -119,20 +124,23 @@ final class ChannelSelector {
     selector.wakeup();
   }
 
-  private final class Registration implements IoRegistration, NioIoEvent {
+  final class Registration implements IoRegistration {
     private final NioIoHandle handle;
-    private final SelectionKey key;
-    private int readyOps;
-    private boolean isCancelled;
+    private SelectionKey key;
 
     Registration(NioIoHandle handle) throws IOException {
       this.handle = handle;
       this.key = handle.selectableChannel().register(selector, 0, this);
     }
 
-    @Override
-    public NioIoOps ops() {
-      return NioIoOps.valueOf(readyOps);
+    private void moveKey() {
+      try {
+        int interestOps = key.interestOps();
+        key.cancel();
+        key = handle.selectableChannel().register(selector, interestOps, this);
+      } catch (ClosedChannelException | CancelledKeyException exception) {
+        // Netty cancels the registration of a closed channel in a later task.
+      }
     }
 
     @Override
@@ -159,10 +167,9 @@ final class ChannelSelector {
 
     @Override
     public boolean cancel() {
-      if (isCancelled) {
+      if (!registrations.remove(this)) {
         return false;
       }
-      isCancelled = true;
       key.cancel();
       recordChange();
       handle.unregistered();

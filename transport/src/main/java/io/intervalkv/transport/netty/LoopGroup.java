@@ -35,6 +35,8 @@ public final class LoopGroup {
   /** See {@link WriteScheduler#isActivation}. */
   final LongAdder sessionActivationCount = new LongAdder();
 
+  final PassClock passClock = new PassClock();
+
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
   private final Map<SocketKey, OpenedSocket> sockets = new ConcurrentHashMap<>();
   private final Map<Long, NodeAddress> proxiesByClusterId = new ConcurrentHashMap<>();
@@ -104,10 +106,6 @@ public final class LoopGroup {
    */
   void setProxy(long clusterId, NodeAddress address) {
     proxiesByClusterId.put(clusterId, address);
-  }
-
-  int getOpenedSocketCount() {
-    return sockets.size();
   }
 
   long sumSocketWriteCounts() {

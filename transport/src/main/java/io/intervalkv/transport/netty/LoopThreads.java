@@ -1,6 +1,9 @@
 package io.intervalkv.transport.netty;
 
 import io.intervalkv.protocol.runtime.IntrusiveList;
+import java.nio.channels.Selector;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -11,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Assigns the two roles of a session's loop to threads, by the leader/followers pattern. The
  * <em>runner</em> executes an iteration, and the <em>poller</em> waits for socket events. Blocking
  * callers take both roles while they wait, so a call needs no handoff. The loop's background thread
- * takes what they leave. No thread ever waits for a role while it holds the other.
+ * takes what they leave, and replaces a virtual thread that gets no carrier.
  *
- * <p>Invariant: before a thread blocks or returns, {@link #wakeSuccessor} ensures that another one
- * is responsible for the queued tasks, the expected input and the first timer. Thread-safe. See
+ * <p>Invariant: before a thread blocks or returns, it wakes the one that {@link #findSuccessor}
+ * makes responsible for the queued tasks, the expected input and the first timer. Thread-safe. See
  * journal/blocking-sessions.md.
  */
 final class LoopThreads {
@@ -39,6 +42,9 @@ final class LoopThreads {
   /** In earlier releases, a virtual thread blocks its carrier in a selector. */
   private static final boolean CAN_VIRTUAL_THREAD_POLL = Runtime.version().feature() >= 25;
 
+  /** For how long a virtual thread that should poll may wait for a carrier. */
+  private static final long MAX_CARRIER_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   /** The loop, whose state only the runner may use. */
   interface Work {
     /** Thread-safe. */
@@ -50,7 +56,7 @@ final class LoopThreads {
     /** Returns whether callers must leave the loop to the background thread. Thread-safe. */
     boolean isBackgroundThreadRequired();
 
-    void runIteration();
+    void runIteration(List<ChannelSelector.Event> events);
 
     /** Returns {@link Long#MAX_VALUE} if the loop has no timer. */
     long getFirstTimerNanos();
@@ -61,6 +67,7 @@ final class LoopThreads {
   private enum Step {
     RUN,
     POLL_AND_RUN,
+    REPLACE_POLLER,
     POLL,
     PARK
   }
@@ -70,42 +77,53 @@ final class LoopThreads {
     final boolean isVirtual;
     volatile boolean isDone;
 
-    /** When its present wait ends at the latest. Guarded by the lock. */
+    /** When its present wait ends at the latest. Written by its thread, under the lock. */
     long deadlineNanos = NO_DEADLINE;
 
     /** The whole milliseconds until the deadline, which is the selector's unit. Likewise. */
     long timeoutMillis;
 
+    /** The selector of its last poll. Likewise. */
+    @Nullable Selector selector;
+
+    /** When the background thread first saw it wait for a carrier in its present poll. */
+    long stallStartNanos = NO_DEADLINE;
+
     Waiter(Thread thread) {
       this.thread = thread;
-      this.isVirtual = thread.getClass().getName().equals("java.lang.VirtualThread");
-    }
-
-    boolean canPoll() {
-      return !isVirtual || CAN_VIRTUAL_THREAD_POLL;
+      this.isVirtual = SpinLock.isVirtual(thread);
     }
   }
 
   private final Work work;
-  private final ChannelSelector selector;
+  private final ChannelSelector channels;
   private final Waiter background;
 
   /** A caller that is about to run the tasks that it submits. A lost update costs a wake-up. */
   private volatile @Nullable Thread submitter;
 
-  // Guarded by this object's lock, which is never held during an iteration or a wait.
+  /** Guards the fields below. It is never held during an iteration, a wait or a wake-up. */
+  private final SpinLock lock = new SpinLock();
+
   private final IntrusiveList<Waiter> callers = new IntrusiveList<>();
   private volatile @Nullable Thread runner;
   private volatile @Nullable Waiter poller;
-  private long firstTimerNanos = NO_DEADLINE;
-  private boolean isInputExpected;
-  private long callerPeriodEndNanos;
-  private boolean wasCallerVirtual;
-  private long overlapPeriodEndNanos;
 
-  LoopThreads(Work work, ChannelSelector selector, Thread backgroundThread) {
+  /** The result of the last poll, until an iteration has handled it. */
+  private volatile List<ChannelSelector.Event> events = List.of();
+
+  private volatile long firstTimerNanos = NO_DEADLINE;
+  private volatile boolean isInputExpected;
+  private long callerPeriodEndNanos;
+  private long overlapPeriodEndNanos;
+  private boolean wasCallerVirtual;
+
+  /** The time from which virtual callers count as stalled, unless one of them runs. */
+  private long virtualStallNanos = NO_DEADLINE;
+
+  LoopThreads(Work work, ChannelSelector channels, Thread backgroundThread) {
     this.work = work;
-    this.selector = selector;
+    this.channels = channels;
     this.background = new Waiter(backgroundThread);
   }
 
@@ -123,15 +141,20 @@ final class LoopThreads {
   /** Runs one step of the background thread. */
   void runBackgroundStep() {
     Thread.interrupted(); // The status would end every wait at once.
-    runStep(background, selectStep(background));
+    runStep(background);
   }
 
   /** Makes the background thread the runner for good. Returns false while a caller is. */
-  synchronized boolean tryExcludeCallers() {
-    if (runner == null) {
-      runner = background.thread;
+  boolean tryExcludeCallers() {
+    lock.lock();
+    try {
+      if (runner == null) {
+        runner = background.thread;
+      }
+      return background.thread.equals(runner);
+    } finally {
+      lock.unlock();
     }
-    return background.thread.equals(runner);
   }
 
   /** Runs the loop until the result of {@code submission} is complete. Ignores interrupts. */
@@ -156,7 +179,7 @@ final class LoopThreads {
       addCaller(caller);
       while (!caller.isDone) {
         isInterrupted |= Thread.interrupted();
-        runStep(caller, selectStep(caller));
+        runStep(caller);
       }
       return result;
     } finally {
@@ -167,36 +190,78 @@ final class LoopThreads {
     }
   }
 
-  private synchronized void addCaller(Waiter caller) {
-    callers.addLast(caller);
-    wasCallerVirtual = caller.isVirtual;
-    callerPeriodEndNanos = Long.MAX_VALUE;
-  }
-
-  private synchronized void removeCaller(Waiter caller) {
-    long nowNanos = work.getTimeNanos();
-    caller.removeFromList();
-    if (!callers.isEmpty()) {
-      overlapPeriodEndNanos = nowNanos + CALLER_PERIOD_NANOS;
+  private void addCaller(Waiter caller) {
+    lock.lock();
+    try {
+      callers.addLast(caller);
+      wasCallerVirtual = caller.isVirtual;
+      callerPeriodEndNanos = NO_DEADLINE;
+    } finally {
+      lock.unlock();
     }
-    callerPeriodEndNanos = nowNanos + CALLER_PERIOD_NANOS;
-    wakeSuccessor(nowNanos);
   }
 
-  private synchronized Step selectStep(Waiter waiter) {
+  private void removeCaller(Waiter caller) {
     long nowNanos = work.getTimeNanos();
+    Waiter successor;
+    lock.lock();
+    try {
+      caller.removeFromList();
+      callerPeriodEndNanos = nowNanos + CALLER_PERIOD_NANOS;
+      if (!callers.isEmpty()) {
+        overlapPeriodEndNanos = callerPeriodEndNanos;
+      }
+      successor = findSuccessor(nowNanos);
+    } finally {
+      lock.unlock();
+    }
+    wakeThread(successor);
+  }
+
+  private void runStep(Waiter waiter) {
+    long nowNanos = work.getTimeNanos();
+    Step step;
+    Waiter successor;
+    lock.lock();
+    try {
+      step = selectStep(waiter, nowNanos);
+      successor = findSuccessor(nowNanos);
+    } finally {
+      lock.unlock();
+    }
+    wakeThread(successor);
+    switch (step) {
+      case PARK -> parkThread(waiter);
+      case POLL -> {
+        if (waiter.timeoutMillis == 0) {
+          parkThread(waiter);
+        }
+        pollEvents(waiter);
+      }
+      case RUN, POLL_AND_RUN, REPLACE_POLLER -> runIteration(waiter, step);
+    }
+  }
+
+  private Step selectStep(Waiter waiter, long nowNanos) {
     boolean isBackground = waiter == background;
     boolean isRequired = work.isBackgroundThreadRequired();
     boolean isEligible = runner == null && (isBackground || !isRequired);
     boolean isTimerDue = nowNanos >= firstTimerNanos;
-    // In this order, because the poller publishes its events before it gives up its role.
-    boolean isSelectorFree = poller == null && !selector.hasEvents();
-    if (isEligible && (selector.hasEvents() || work.hasTasks() || isTimerDue)) {
+    boolean isSelectorFree = poller == null && events.isEmpty();
+    if (waiter.isVirtual) {
+      virtualStallNanos = NO_DEADLINE;
+    }
+    if (isEligible && isBackground && isPollerStalled(nowNanos)) {
+      virtualStallNanos = nowNanos;
+      runner = waiter.thread;
+      startPoll(waiter, 0);
+      return Step.REPLACE_POLLER;
+    }
+    if (isEligible && (!events.isEmpty() || work.hasTasks() || isTimerDue)) {
       runner = waiter.thread;
       // Tasks must not starve the input, and a timeout must not precede a reply that has arrived.
       if (isSelectorFree && (isBackground || isInputExpected || isTimerDue)) {
-        poller = waiter;
-        waiter.timeoutMillis = 0;
+        startPoll(waiter, 0);
         return Step.POLL_AND_RUN;
       }
       return Step.RUN;
@@ -204,37 +269,50 @@ final class LoopThreads {
     boolean shouldPoll =
         isBackground
             ? isRequired
-                || (findPollingCaller() == null
+                || (findPollingCaller(nowNanos) == null
                     && (isInputExpected || nowNanos >= callerPeriodEndNanos))
-            : waiter.canPoll();
-    boolean isPoller = isEligible && isSelectorFree && shouldPoll;
-    if (isPoller) {
-      poller = waiter;
+            : !waiter.isVirtual || CAN_VIRTUAL_THREAD_POLL;
+    if (!isEligible || !isSelectorFree || !shouldPoll) {
+      waiter.deadlineNanos = isBackground ? computeParkDeadlineNanos(nowNanos) : NO_DEADLINE;
+      return Step.PARK;
     }
-    if (isBackground) {
-      waiter.deadlineNanos = computeBackgroundDeadlineNanos(nowNanos);
-    } else {
-      waiter.deadlineNanos = isPoller && !waiter.isVirtual ? firstTimerNanos : NO_DEADLINE;
-    }
-    waiter.timeoutMillis =
-        waiter.deadlineNanos == NO_DEADLINE
+    waiter.deadlineNanos =
+        waiter.isVirtual ? NO_DEADLINE : Math.min(firstTimerNanos, nowNanos + MAX_WAIT_NANOS);
+    startPoll(
+        waiter,
+        waiter.isVirtual
             ? Long.MAX_VALUE
-            : Math.max(0, TimeUnit.NANOSECONDS.toMillis(waiter.deadlineNanos - nowNanos));
-    wakeSuccessor(nowNanos);
-    return isPoller ? Step.POLL : Step.PARK;
+            : Math.max(0, TimeUnit.NANOSECONDS.toMillis(waiter.deadlineNanos - nowNanos)));
+    return Step.POLL;
   }
 
-  private long computeBackgroundDeadlineNanos(long nowNanos) {
-    Waiter pollingWaiter = poller;
-    if (pollingWaiter == background) {
-      return Math.min(firstTimerNanos, nowNanos + MAX_WAIT_NANOS);
+  private void startPoll(Waiter waiter, long timeoutMillis) {
+    waiter.timeoutMillis = timeoutMillis;
+    waiter.selector = channels.getSelector();
+    waiter.stallStartNanos = NO_DEADLINE;
+    poller = waiter;
+  }
+
+  /** A virtual thread stays parked in the selector until that has an event. */
+  private boolean isPollerStalled(long nowNanos) {
+    Waiter waiter = poller;
+    if (waiter == null || !waiter.isVirtual || waiter.thread.getState() == Thread.State.WAITING) {
+      return false;
     }
-    if (runner == null
-        && (pollingWaiter == null || pollingWaiter.deadlineNanos > firstTimerNanos)
-        && !(wasCallerVirtual && isInputExpected)) {
-      return Math.min(firstTimerNanos, nowNanos + getTickNanos(nowNanos));
+    waiter.stallStartNanos = Math.min(waiter.stallStartNanos, nowNanos);
+    return nowNanos - waiter.stallStartNanos >= MAX_CARRIER_WAIT_NANOS;
+  }
+
+  private long computeParkDeadlineNanos(long nowNanos) {
+    Waiter waiter = poller;
+    long tickNanos = nowNanos + getTickNanos(nowNanos);
+    if (runner != null || (waiter != null && waiter.deadlineNanos <= firstTimerNanos)) {
+      return tickNanos;
     }
-    return nowNanos + getTickNanos(nowNanos);
+    if (waiter != null && waiter.stallStartNanos != NO_DEADLINE) {
+      return nowNanos + MAX_CARRIER_WAIT_NANOS;
+    }
+    return wasCallerVirtual && isInputExpected ? tickNanos : Math.min(firstTimerNanos, tickNanos);
   }
 
   private long getTickNanos(long nowNanos) {
@@ -244,9 +322,11 @@ final class LoopThreads {
     return nowNanos < overlapPeriodEndNanos ? LONG_TIMER_TICK_NANOS : TIMER_TICK_NANOS;
   }
 
-  private @Nullable Waiter findPollingCaller() {
+  /** Returns the oldest caller that can poll, because it probably gets the next reply. */
+  private @Nullable Waiter findPollingCaller(long nowNanos) {
+    boolean isVirtualAllowed = CAN_VIRTUAL_THREAD_POLL && nowNanos < virtualStallNanos;
     for (Waiter caller : callers) {
-      if (caller.canPoll() && !caller.isDone) {
+      if (!caller.isDone && (!caller.isVirtual || isVirtualAllowed)) {
         return caller;
       }
     }
@@ -254,22 +334,23 @@ final class LoopThreads {
   }
 
   /** Each woken thread, and the present runner, calls this again before it blocks or returns. */
-  private void wakeSuccessor(long nowNanos) {
+  private @Nullable Waiter findSuccessor(long nowNanos) {
     if (runner != null) {
-      return;
+      return null;
     }
-    if (selector.hasEvents() || work.hasTasks() || (poller == null && isInputExpected)) {
-      // The oldest caller probably gets the next reply.
-      Waiter caller = work.isBackgroundThreadRequired() ? null : findPollingCaller();
-      wakeThread(caller == null ? background : caller);
-    } else if (!isFirstTimerAwaited(nowNanos)) {
-      wakeThread(background);
+    if (events.isEmpty() && !work.hasTasks() && (poller != null || !isInputExpected)) {
+      return isFirstTimerAwaited(nowNanos) ? null : background;
     }
+    Waiter caller = work.isBackgroundThreadRequired() ? null : findPollingCaller(nowNanos);
+    if (caller != null && caller.isVirtual) {
+      virtualStallNanos = Math.min(virtualStallNanos, nowNanos + MAX_CARRIER_WAIT_NANOS);
+    }
+    return caller == null ? background : caller;
   }
 
   private boolean isFirstTimerAwaited(long nowNanos) {
-    Waiter pollingWaiter = poller;
-    return (pollingWaiter != null && pollingWaiter.deadlineNanos <= firstTimerNanos)
+    Waiter waiter = poller;
+    return (waiter != null && waiter.deadlineNanos <= firstTimerNanos)
         || background.deadlineNanos <= firstTimerNanos
         || (wasCallerVirtual
             && isInputExpected
@@ -277,51 +358,60 @@ final class LoopThreads {
   }
 
   /** Also ends a wait that {@code waiter} has yet to begin. */
-  private synchronized void wakeThread(Waiter waiter) {
-    if (!waiter.thread.equals(Thread.currentThread())) {
-      if (poller == waiter && waiter.timeoutMillis > 0) {
-        selector.wakeUpPoller();
-      } else {
-        LockSupport.unpark(waiter.thread);
-      }
+  private void wakeThread(@Nullable Waiter waiter) {
+    if (waiter == null || waiter.thread.equals(Thread.currentThread())) {
+      return;
+    }
+    if (poller == waiter && waiter.timeoutMillis > 0) {
+      Objects.requireNonNull(waiter.selector).wakeup();
+    } else {
+      LockSupport.unpark(waiter.thread);
     }
   }
 
-  private void runStep(Waiter waiter, Step step) {
-    switch (step) {
-      case PARK -> parkThread(waiter);
-      case POLL -> {
-        if (waiter.timeoutMillis == 0) {
-          parkThread(waiter);
-        }
+  private void runIteration(Waiter waiter, Step step) {
+    try {
+      if (step == Step.REPLACE_POLLER) {
+        waiter.selector = channels.replaceSelector();
+      }
+      if (step != Step.RUN) {
         pollEvents(waiter);
       }
-      case RUN, POLL_AND_RUN -> {
-        try {
-          if (step == Step.POLL_AND_RUN) {
-            pollEvents(waiter);
-          }
-          work.runIteration();
-          publishState(work.getFirstTimerNanos(), work.isInputExpected());
-        } finally {
-          runner = null;
+      List<ChannelSelector.Event> handledEvents = events;
+      try {
+        work.runIteration(handledEvents);
+      } finally {
+        if (!handledEvents.isEmpty()) {
+          events = List.of();
         }
       }
+      firstTimerNanos = work.getFirstTimerNanos();
+      isInputExpected = work.isInputExpected();
+    } finally {
+      runner = null;
     }
-  }
-
-  private synchronized void publishState(long timerNanos, boolean isExpected) {
-    firstTimerNanos = timerNanos;
-    isInputExpected = isExpected;
   }
 
   private void pollEvents(Waiter waiter) {
+    Selector selector = Objects.requireNonNull(waiter.selector);
+    List<ChannelSelector.Event> newEvents = List.of();
+    boolean isReplaced;
     try {
-      if (!waiter.isDone) {
-        selector.pollEvents(waiter.timeoutMillis);
-      }
+      // Whoever changed these before the poll began has not woken the selector.
+      boolean isWoken =
+          waiter.isDone || (waiter == background && runner == null && work.hasTasks());
+      newEvents = ChannelSelector.pollEvents(selector, isWoken ? 0 : waiter.timeoutMillis);
     } finally {
-      poller = null;
+      lock.lock();
+      isReplaced = poller != waiter;
+      if (!isReplaced) {
+        events = newEvents;
+        poller = null;
+      }
+      lock.unlock();
+    }
+    if (isReplaced) {
+      ChannelSelector.closeSelector(selector);
     }
   }
 

@@ -16,6 +16,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -113,14 +114,16 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
     try {
       isShutdown = true;
       while (iterations.hasTasks()) {
-        iterations.runIteration();
+        iterations.runIteration(List.of());
       }
       cancelScheduledTasks();
-      selector.close();
+      selector.closeChannels();
     } catch (Exception exception) {
       loop.reportFatalError(exception);
     } finally {
       termination.setSuccess(null);
+      // Last, because it waits for a virtual poller, which may have no carrier.
+      ChannelSelector.closeSelector(selector.getSelector());
     }
   }
 
@@ -247,12 +250,12 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
     }
 
     @Override
-    public void runIteration() {
+    public void runIteration(List<ChannelSelector.Event> events) {
       boolean isBackground = backgroundThread.equals(Thread.currentThread());
       for (Runnable task; isBackground && (task = backgroundTasks.poll()) != null; ) {
         loop.runGuardedTask(task);
       }
-      selector.dispatchEvents();
+      ChannelSelector.dispatchEvents(events);
       loop.runTasksAndWrites(this, /* mayPace= */ isBackground);
       long pauseNanos = loop.getPauseEndNanos() - loop.getMonotonicNanos();
       isBusy = loop.getPendingRequestCount() >= MIN_BUSY_REQUEST_COUNT;

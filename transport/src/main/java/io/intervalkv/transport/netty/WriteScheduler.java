@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteScheduler {
   static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-  private static final long MAX_PASS_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** Above the longest round, because the requests of one packet may fall into two rounds. */
   private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
@@ -25,20 +24,16 @@ final class WriteScheduler {
 
   private static final long DELAY_NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(10);
 
-  /** Keeps a proxy at 7,500 writes a second. A machine slows down above 17,000 packets a second. */
-  private static final long PASS_NANOS_PER_SOCKET = TimeUnit.MICROSECONDS.toNanos(134);
-
-  /** Many sessions lengthen the pass like further sockets, because their replies share wake-ups. */
-  private static final int SESSIONS_PER_SOCKET = 6;
-
-  private static final int MAX_IMPLIED_SOCKETS = 11;
   private static final long POLL_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(6);
   private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
   /** Above the spread of the nodes' rounds, and below the delay of a session's leader search. */
   private static final long MAX_PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private static final long PHASE_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(250);
+  private static final long PHASE_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** A longer pass shows more nodes, whose replies are further apart. */
+  private static final int PASSES_PER_PHASE = 4;
 
   /** The default timer slack of Linux, by which every pause is exceeded. */
   private static final long TIMER_SLACK_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
@@ -109,6 +104,9 @@ final class WriteScheduler {
         DelayedWrite write = output.delayWrite(nowNanos + delayNanos);
         if (write != null) {
           delayedWrites.add(write);
+          if (output.batching == SocketOutput.Batching.PER_PASS) {
+            group.passClock.addWrite();
+          }
         }
       }
     }
@@ -139,21 +137,11 @@ final class WriteScheduler {
       case UNTIL_FLUSHED ->
           Math.max(
               group.minWriteDelayNanos,
-              Math.min(MAX_PHASE_NANOS, activeSessionCount * PHASE_NANOS_PER_SESSION));
-      case PER_PASS -> computePassDelayNanos(nowNanos);
+              Math.min(
+                  Math.max(MAX_PHASE_NANOS, PASSES_PER_PHASE * group.passClock.getPassNanos()),
+                  activeSessionCount * PHASE_NANOS_PER_SESSION));
+      case PER_PASS -> group.passClock.computeDelayNanos(activeSessionCount, nowNanos);
     };
-  }
-
-  /**
-   * All loops end a pass at the same multiples of its length, for all nodes. So a phase waits half
-   * a pass on average, and not for the last of several passes.
-   */
-  private long computePassDelayNanos(long nowNanos) {
-    long minSocketCount = Math.min(activeSessionCount / SESSIONS_PER_SOCKET, MAX_IMPLIED_SOCKETS);
-    long socketCount =
-        Math.min(Math.max(group.getOpenedSocketCount(), minSocketCount), activeSessionCount - 1);
-    long passNanos = Math.min(MAX_PASS_NANOS, socketCount * PASS_NANOS_PER_SOCKET);
-    return passNanos <= 0 ? 0 : passNanos - nowNanos % passNanos;
   }
 
   private void updateWindow(long nowNanos) {

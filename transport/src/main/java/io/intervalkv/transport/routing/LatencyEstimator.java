@@ -7,6 +7,12 @@ final class LatencyEstimator {
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /**
+   * A slow network has a long tail, which the few samples of one session do not show. The searches
+   * of thousands of sessions would add packets, and slow it further.
+   */
+  private static final int MIN_MEAN_FACTOR = 3;
+
   /** Allows for a transfer and replication rate of 50 MB/s. */
   private static final long NANOS_PER_BYTE = 20;
 
@@ -33,7 +39,11 @@ final class LatencyEstimator {
   }
 
   long getExpectedDelayNanos(long requestBytes) {
-    return Math.min(Math.max(meanNanos + 4 * deviationNanos, MIN_DELAY_NANOS), MAX_DELAY_NANOS)
+    return Math.min(
+            Math.max(
+                Math.max(meanNanos + 4 * deviationNanos, MIN_MEAN_FACTOR * meanNanos),
+                MIN_DELAY_NANOS),
+            MAX_DELAY_NANOS)
         + requestBytes * NANOS_PER_BYTE;
   }
 }

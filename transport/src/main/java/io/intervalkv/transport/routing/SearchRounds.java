@@ -57,8 +57,10 @@ final class SearchRounds {
 
   /** Returns the time of the next round while a presumed leader has time to answer. */
   long computeDueNanos(long silenceStartNanos, long expectedDelayNanos) {
+    // The followers' answers to a round take as long as other replies, a third of that delay.
+    long answerNanos = lastRoundNanos == 0 ? 0 : lastRoundNanos + expectedDelayNanos / 3;
     return Math.max(
-        computeDueNanos(silenceStartNanos),
+        Math.max(computeDueNanos(silenceStartNanos), answerNanos),
         Math.max(silenceStartNanos + expectedDelayNanos, lastRoundNanos) + minQueueNanos);
   }
 

@@ -15,11 +15,13 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +112,63 @@ class SessionIoLoopTest {
         .isEqualTo(1 + callerCount * callCount);
   }
 
+  /** Other virtual threads occupy every carrier while a virtual caller is the poller. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void servesAPlatformThreadWhileVirtualCallersHaveNoCarrier(int callerCount) throws Exception {
+    ExecutorService executor = createVirtualExecutor();
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    Queue<CompletableFuture<Thread>> heldResults = new LinkedBlockingQueue<>();
+    CountDownLatch waitingCount = new CountDownLatch(callerCount);
+    List<Future<?>> results = new ArrayList<>();
+    try {
+      for (int index = 0; index < callerCount; index++) {
+        results.add(
+            executor.submit(
+                () ->
+                    awaitOperation(
+                        result -> {
+                          heldResults.add(result);
+                          waitingCount.countDown();
+                        })));
+      }
+      waitingCount.await();
+      awaitOperation(this::sendFrame);
+      CountDownLatch busyCount = new CountDownLatch(Runtime.getRuntime().availableProcessors());
+      for (long index = busyCount.getCount(); index > 0; index--) {
+        results.add(executor.submit(() -> occupyCarrier(busyCount, isRunning)));
+      }
+      busyCount.await();
+
+      for (int index = 0; index < 100; index++) {
+        awaitOperation(this::sendFrame);
+        CompletableFuture<Thread> asyncResult = new CompletableFuture<>();
+        loop.execute(() -> sendFrame(asyncResult));
+        asyncResult.join();
+      }
+    } finally {
+      isRunning.set(false);
+      heldResults.forEach(result -> result.complete(Thread.currentThread()));
+      executor.shutdown();
+    }
+    for (Future<?> result : results) {
+      result.get();
+    }
+  }
+
+  private static void occupyCarrier(CountDownLatch busyCount, AtomicBoolean isRunning) {
+    busyCount.countDown();
+    while (isRunning.get()) {
+      Thread.onSpinWait();
+    }
+  }
+
+  /** This module compiles for Java 17, and its tests run on a later release. */
+  private static ExecutorService createVirtualExecutor() throws ReflectiveOperationException {
+    return (ExecutorService)
+        Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
+  }
+
   @Test
   void runsNoBackgroundTaskOnACaller() {
     for (int index = 0; index < 200; index++) {
@@ -173,12 +232,8 @@ class SessionIoLoopTest {
 
   private static void runCallers(int callerCount, boolean isVirtual, Runnable caller)
       throws Exception {
-    // This module compiles for Java 17, and its tests run on a later release.
     ExecutorService executor =
-        isVirtual
-            ? (ExecutorService)
-                Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null)
-            : Executors.newCachedThreadPool();
+        isVirtual ? createVirtualExecutor() : Executors.newCachedThreadPool();
     List<Future<?>> results = new ArrayList<>();
     for (int index = 0; index < callerCount; index++) {
       results.add(executor.submit(caller));

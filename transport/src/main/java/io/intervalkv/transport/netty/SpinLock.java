@@ -1,0 +1,31 @@
+package io.intervalkv.transport.netty;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * A lock for a few instructions, which virtual and platform threads share. A virtual thread that
+ * waits for a monitor gives up its carrier, and until it gets one again, later waiters starve.
+ */
+final class SpinLock {
+  private static final int SPINS_PER_YIELD = 256;
+
+  private final AtomicBoolean isLocked = new AtomicBoolean();
+
+  static boolean isVirtual(Thread thread) {
+    return thread.getClass().getName().equals("java.lang.VirtualThread");
+  }
+
+  void lock() {
+    for (int count = 1; isLocked.get() || !isLocked.compareAndSet(false, true); count++) {
+      if (count % SPINS_PER_YIELD == 0 && !isVirtual(Thread.currentThread())) {
+        Thread.yield();
+      } else {
+        Thread.onSpinWait();
+      }
+    }
+  }
+
+  void unlock() {
+    isLocked.set(false);
+  }
+}
