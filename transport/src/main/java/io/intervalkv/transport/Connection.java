@@ -32,12 +32,15 @@ public interface Connection {
   long getQueuedBytes();
 
   /**
-   * Returns the monotonic time at which a part of a large frame was last sent or received, or 0. On
+   * Returns the monotonic time at which either side last received a part of a large frame, or 0. On
    * a slow link, that is the only sign of progress for seconds.
    */
   default long getProgressNanos() {
     return 0;
   }
+
+  /** Raises the other side's {@link #getProgressNanos}. A proxy passes progress on this way. */
+  default void reportProgress() {}
 
   /** Returns the other side, or the session on whose behalf a proxy has connected. */
   RequestOrigin getOrigin();

@@ -22,6 +22,9 @@ public interface ConnectionListener {
    */
   void handleClose(String reason, boolean isRefused);
 
+  /** Called occasionally while {@link Connection#getProgressNanos} rises. */
+  default void handleProgress() {}
+
   /** Replaces {@link #handleClose} if a certificate was rejected or only one side uses TLS. */
   default void handleAuthenticationFailure(String reason) {
     handleClose(reason, false);

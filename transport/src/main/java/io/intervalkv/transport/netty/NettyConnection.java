@@ -33,6 +33,8 @@ final class NettyConnection
 
   private static final long CREDIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   final NettyEventLoop loop;
   final MultiplexedSocket socket;
   private final SocketOutput output;
@@ -55,6 +57,7 @@ final class NettyConnection
   private @Nullable ConnectionListener listener;
 
   private long progressNanos;
+  private long progressReportNanos;
   private long sendCreditBytes;
   private int receiveCreditBytes;
   private boolean isClosed;
@@ -157,6 +160,15 @@ final class NettyConnection
     return progressNanos;
   }
 
+  /** Grants no credit, and is dropped if the other side is not reading. */
+  @Override
+  public void reportProgress() {
+    if (!isClosed && output.hasBatchCapacity()) {
+      output.appendChunk(ChunkFormat.Type.CREDIT, connectionId, writer -> writer.writeVarLong(0));
+      source.recordChunk(/* isUrgentChunk= */ true);
+    }
+  }
+
   @Override
   public RequestOrigin getOrigin() {
     return origin;
@@ -195,8 +207,13 @@ final class NettyConnection
           }
         }
         case CREDIT -> {
-          sendCreditBytes += new BinaryReader(body, offset, length).readVarInt();
+          int creditBytes = new BinaryReader(body, offset, length).readVarInt();
+          sendCreditBytes += creditBytes;
           requestFlush();
+          if (creditBytes == 0 && !isServingRequests && listener != null) {
+            progressNanos = loop.getMonotonicNanos();
+            listener.handleProgress();
+          }
         }
         case CLOSE -> {
           ChunkFormat.CloseReason reason =
@@ -259,7 +276,18 @@ final class NettyConnection
   }
 
   private void assembleFrames(byte[] bytes, int offset, int length) {
-    progressNanos = loop.getMonotonicNanos();
+    long nowNanos = loop.getMonotonicNanos();
+    progressNanos = nowNanos;
+    if (nowNanos - progressReportNanos >= PROGRESS_INTERVAL_NANOS
+        && handshake.purpose() == Handshake.Purpose.REQUESTS) {
+      progressReportNanos = nowNanos;
+      if (isServingRequests) {
+        reportProgress();
+      }
+      if (listener != null) {
+        listener.handleProgress();
+      }
+    }
     if (decoder == null) {
       decoder = loop.bufferPool.acquireDecoder();
     }
@@ -349,7 +377,6 @@ final class NettyConnection
       }
       queue.removeBytes(length);
       sendCreditBytes -= length;
-      progressNanos = loop.getMonotonicNanos();
       source.recordChunk(/* isUrgentChunk= */ queue.getSizeBytes() > 0);
     }
     queue.trimTail();

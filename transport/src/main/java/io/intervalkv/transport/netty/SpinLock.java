@@ -15,6 +15,7 @@ final class SpinLock {
     return thread.getClass().getName().equals("java.lang.VirtualThread");
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // The holder may be waiting for this core.
   void lock() {
     for (int count = 1; isLocked.get() || !isLocked.compareAndSet(false, true); count++) {
       if (count % SPINS_PER_YIELD == 0 && !isVirtual(Thread.currentThread())) {

@@ -24,7 +24,7 @@ final class WriteScheduler {
 
   private static final long DELAY_NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(10);
 
-  private static final long POLL_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(6);
+  private static final long POLL_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(12);
   private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
   /** Above the spread of the nodes' rounds, and below the delay of a session's leader search. */

@@ -158,6 +158,11 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
     }
 
     @Override
+    public void handleProgress() {
+      session.reportProgress();
+    }
+
+    @Override
     public boolean isBacklogged() {
       return backlog.isFull(session);
     }

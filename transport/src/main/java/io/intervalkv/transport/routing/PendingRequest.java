@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   private static final int ENVELOPE_BYTES = 64;
   private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long TRANSFER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MIN_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_OVERLOAD_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -44,10 +43,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
 
     /** The request or its reply may be the large frame in transfer, or wait behind it. */
     long getResendNanos() {
-      long progressNanos = channel.getProgressNanos();
-      return progressNanos == 0
-          ? resendNanos
-          : Math.max(resendNanos, progressNanos + TRANSFER_DELAY_NANOS);
+      return Math.max(resendNanos, channel.getProgressNanos());
     }
 
     private boolean isLost() {

@@ -22,6 +22,7 @@ final class RequestChannel {
   /** After a partition, a new connection works long before TCP retransmits on the old one. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long MAX_PART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_QUEUED_BYTES = 8 * 1024 * 1024;
 
   interface Listener {
@@ -101,9 +102,9 @@ final class RequestChannel {
     return hasFailedAuthentication;
   }
 
-  /** Returns for how long requests have been sent without any frame in return. */
+  /** Returns for how long requests have been sent without any frame or progress in return. */
   long getUnansweredNanos(long nowNanos) {
-    return unansweredSinceNanos == 0 ? 0 : nowNanos - unansweredSinceNanos;
+    return Math.max(0, nowNanos - getSilenceStartNanos());
   }
 
   /** Returns since when the endpoint has neither replied nor made progress, or else the maximum. */
@@ -158,10 +159,16 @@ final class RequestChannel {
     }
   }
 
-  /** Returns when a large frame last made progress, if no frame has been completed since, or 0. */
+  /**
+   * Returns until when the progress of a large frame explains that no frame has been completed, or
+   * 0. The longer the transfer has taken, the slower the link, and the later its next part.
+   */
   long getProgressNanos() {
     long progressNanos = connection == null ? 0 : connection.getProgressNanos();
-    return silenceStartNanos != 0 && progressNanos > silenceStartNanos ? progressNanos : 0;
+    if (silenceStartNanos == 0 || progressNanos <= silenceStartNanos) {
+      return 0;
+    }
+    return progressNanos + Math.min(2 * (progressNanos - silenceStartNanos), MAX_PART_DELAY_NANOS);
   }
 
   private void replaceSilentConnection(Connection silent, long nowNanos) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardRoute {
 
+  private static final long MAX_SEARCH_REQUEST_BYTES = 256 << 10;
+
   /** A leader may have received one-way requests this long before its last reply, and lost them. */
   private static final long REPLICATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -293,9 +295,10 @@ final class ShardRoute {
   }
 
   /** Counts the progress of a large frame like a reply of the leader. Precedes each sweep. */
-  void recordTransferProgress() {
+  void recordTransferProgress(long nowNanos) {
     if (leader != null && silenceStartNanos != 0) {
-      silenceStartNanos = Math.max(silenceStartNanos, leader.getProgressNanos());
+      silenceStartNanos =
+          Math.max(silenceStartNanos, Math.min(nowNanos, leader.getProgressNanos()));
     }
   }
 
@@ -414,7 +417,8 @@ final class ShardRoute {
   private void sendSearchRequest(RequestChannel replica, long nowNanos) {
     PendingRequest request =
         replica == leader ? null : SearchRounds.selectRequest(requests, replica, nowNanos);
-    if (request != null) {
+    // A large copy would compete with the leader's for the link. The router's probe is small.
+    if (request != null && (leader == null || request.sizeBytes <= MAX_SEARCH_REQUEST_BYTES)) {
       sendCopy(request, replica, nowNanos);
     }
   }

@@ -398,7 +398,7 @@ public final class ShardRouter implements ShardRequester {
     List<PendingRequest> expiredRequests = new ArrayList<>();
     for (ShardRoute route : List.copyOf(sweepTimer.getActiveRoutes())) {
       if (route.hasRequests()) {
-        route.recordTransferProgress();
+        route.recordTransferProgress(nowNanos);
         probeIfSilent(route, nowNanos);
         searchMapIfSilent(route, nowNanos);
         route.sweepRequests(nowNanos, expiredRequests);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AccessSet {
   private final Map<Key, KeyEntry> entriesByKey = new LinkedHashMap<>();
+  private @Nullable ScanRange firstScanRange;
   private int pageCount;
   private int distinctScanCount;
   private long sizeBytes;
@@ -68,6 +69,7 @@ public final class AccessSet {
   /** Returns a scan that sees the writes which are buffered now. */
   public synchronized ScanCall createScan(ScanQuery query) {
     checkNotSealed();
+    firstScanRange = firstScanRange == null ? query.range() : firstScanRange;
     Map<Key, BufferedWrite> writesByKey = new LinkedHashMap<>();
     for (KeyEntry entry : entriesByKey.values()) {
       if (entry.write != null && query.range().contains(entry.key)) {
@@ -194,6 +196,18 @@ public final class AccessSet {
       }
     }
     return overwrittenViolation;
+  }
+
+  /**
+   * Returns the range of the first scan if {@code key} is in it, and was written or read for
+   * update. Must be called on the loop.
+   */
+  synchronized @Nullable ScanRange findRangeOfWrite(@Nullable Key key) {
+    KeyEntry entry = firstScanRange == null ? null : entriesByKey.get(key);
+    if (entry == null || (entry.write == null && !entry.isExclusive)) {
+      return null;
+    }
+    return firstScanRange != null && firstScanRange.contains(entry.key) ? firstScanRange : null;
   }
 
   /** Returns the written keys, without those that only get an add. Must be called on the loop. */

@@ -54,14 +54,7 @@ public abstract class AttemptState {
     this.admission = new Admission(session, context, this::isIdle);
     this.reader =
         new ConsistentReader(
-            session,
-            intents,
-            admission,
-            startVersion,
-            attemptNumber,
-            expiryNanos,
-            context.getOptions(),
-            context.trace);
+            session, intents, admission, startVersion, attemptNumber, expiryNanos, context);
     this.gate = runnerGate != null ? runnerGate : new CommitGate(this::handleCancellation);
     context.trace.startStage(Stage.APPLICATION);
   }

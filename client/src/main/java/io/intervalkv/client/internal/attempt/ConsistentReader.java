@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConsistentReader {
   private final Session session;
+  private final AttemptContext context;
   private final IntentSet intents;
 
   private final Admission admission;
@@ -68,6 +69,10 @@ public final class ConsistentReader {
   private @Nullable KeyEntry queuedEntry;
 
   private long queueStartNanos;
+
+  /** What the attempt has claimed before its first scan; see {@link ContendedRanges}. */
+  private @Nullable KeyEntry rangeEntry;
+
   private @Nullable Throwable failure;
 
   ConsistentReader(
@@ -77,16 +82,16 @@ public final class ConsistentReader {
       long startVersion,
       int attemptNumber,
       long expiryNanos,
-      TransactionOptions options,
-      TransactionTrace trace) {
-    this.trace = trace;
+      AttemptContext context) {
+    this.context = context;
+    this.trace = context.trace;
     this.session = session;
     this.intents = intents;
     this.admission = admission;
     this.readVersion = startVersion;
     this.attemptNumber = attemptNumber;
     this.expiryNanos = expiryNanos;
-    this.scope = new Scope(expiryNanos, options);
+    this.scope = new Scope(expiryNanos, context.getOptions());
   }
 
   /** Returns a version that the commit version must exceed. */
@@ -329,7 +334,11 @@ public final class ConsistentReader {
   }
 
   private void sendFirstScans() {
-    if (scans.isEmpty() || (queuedEntry != null && intents.shouldClaimRanges())) {
+    if (scans.isEmpty()) {
+      return;
+    }
+    claimFirstRange();
+    if (queuedEntry != null && (queuedEntry.equals(rangeEntry) || intents.shouldClaimRanges())) {
       return;
     }
     for (ScanCall scan : scans.stream().filter(candidate -> !candidate.isRequested).toList()) {
@@ -338,6 +347,29 @@ public final class ConsistentReader {
       scan.isRequested = true;
       scan.skipOverwrittenRows(scans);
       sendScan(scan, scan.selectVersion(scans));
+    }
+  }
+
+  /** An attempt that holds an intent must not wait long, because others wait for it. */
+  private void claimFirstRange() {
+    ScanCall scan = scans.get(0);
+    if (rangeEntry != null
+        || scan.isRequested
+        || queuedEntry != null
+        || intents.getOwnerId() != IntentClaim.NO_OWNER) {
+      return;
+    }
+    Key key =
+        context
+            .contention
+            .writePredictor()
+            .contendedRanges
+            .findClaimKey(context.getKind(), scan.query.range(), session.getNowNanos());
+    if (key != null) {
+      rangeEntry = new KeyEntry(key);
+      rangeEntry.isClaimed = true;
+      rangeEntry.isExclusive = true;
+      queueForEntry(rangeEntry);
     }
   }
 
@@ -409,6 +441,12 @@ public final class ConsistentReader {
   /** Gives up all intents and queues for the refused key alone, unless that was refused. */
   private void handleOverload(Reply.KeyOverloaded overload) {
     Key key = overload.key();
+    if (queuedEntry != null && queuedEntry.equals(rangeEntry)) {
+      // The application has not asked for this intent, so the scan proceeds without it.
+      discardUnobservedReads();
+      advanceCalls();
+      return;
+    }
     intents.recordRefusal(key, TimeUnit.MICROSECONDS.toNanos(overload.expectedWaitMicros()));
     KeyEntry refusedEntry =
         sentEntries.stream()

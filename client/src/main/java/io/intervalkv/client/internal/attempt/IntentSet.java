@@ -4,6 +4,7 @@ import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.IntentClaim.ReadMode;
 import io.intervalkv.protocol.message.Request;
@@ -116,6 +117,14 @@ public final class IntentSet {
    */
   public void recordResult(CommitResult result, boolean isBodyComplete) {
     if (result instanceof CommitResult.Aborted aborted && isConflict(aborted.reason())) {
+      ScanRange range = accesses.findRangeOfWrite(aborted.key());
+      if (range != null) {
+        context
+            .contention
+            .writePredictor()
+            .contendedRanges
+            .addRange(context.getKind(), range, session.getNowNanos());
+      }
       if (readCallCount >= LONG_ATTEMPT_CALL_COUNT) {
         context.protectRetries();
       }

@@ -61,6 +61,8 @@ final class WritePredictor {
     }
   }
 
+  final ContendedRanges contendedRanges = new ContendedRanges();
+
   /** In the order of expiry. */
   private final Map<TransactionKind, WriteHistory> histories = new LinkedHashMap<>();
 
