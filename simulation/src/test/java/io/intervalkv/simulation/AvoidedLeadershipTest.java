@@ -58,6 +58,25 @@ class AvoidedLeadershipTest {
     assertThat(countLedShards(nodes.getFirst())).isZero();
   }
 
+  @Test
+  void leavesNodeThatAvoidsLeadershipWhileAllDisksAreSlow() {
+    startLoad(nodes.subList(2, 3));
+    for (SimulatedNode node : nodes.subList(0, 2)) {
+      cluster.waitForResult(node.drainLeaderships());
+    }
+    for (SimulatedNode node : nodes.subList(0, 2)) {
+      node.kill();
+      node.start();
+      scheduler.advanceTime(Duration.ofSeconds(1));
+    }
+    assertThat(countLedShards(nodes.getLast())).isEqualTo(SHARD_COUNT);
+
+    nodes.forEach(node -> node.getMachine().setDiskLatencyNanos(Duration.ofMillis(100).toNanos()));
+    scheduler.advanceTime(Duration.ofSeconds(20));
+
+    assertThat(countLedShards(nodes.getLast())).isZero();
+  }
+
   private void startLoad(List<SimulatedNode> avoidingNodes) {
     avoidingNodes.forEach(cluster::setAvoidsLeadership);
     nodes.forEach(SimulatedNode::start);

@@ -55,6 +55,28 @@ class GatheredLeadersTest {
     assertThat(countShardsByLeader()).hasSize(1);
   }
 
+  @Test
+  void givesRestartedNodeOneShardUntilItIsWarm() {
+    startLoad(1, createConfiguration(3).withWarmupRequestCount(4000), 200);
+    load.measurePeriod(Duration.ofSeconds(8));
+    SimulatedNode node = cluster.findLeader(1).orElseThrow();
+    assertThat(countShardsByLeader()).containsOnlyKeys(node);
+
+    node.kill();
+    node.start();
+    cluster.waitUntil(
+        "the start of the warm-up",
+        () ->
+            node.getReplicas().stream()
+                .anyMatch(replica -> replica.shardId() > 0 && replica.isCommitting()));
+    ReservationLoad.Results warmup = load.measurePeriod(Duration.ofSeconds(10));
+    assertThat(countShardsByLeader()).hasSize(2).containsEntry(node, 1L);
+    ReservationLoad.Results afterward = load.measurePeriod(Duration.ofSeconds(30));
+
+    assertThat(countShardsByLeader()).hasSize(1).doesNotContainKey(node);
+    assertThat(warmup.failedCount + afterward.failedCount).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void leavesStallingHostWithinOneSecondAndWithoutAbort(int seed) {

@@ -16,7 +16,6 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.runtime.Scheduler;
-import io.intervalkv.simulation.runtime.SimulationFailure;
 import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
 import java.util.Collections;
@@ -176,7 +175,7 @@ class StalledMoveTest {
   @Test
   @ExpectedToFail(
       value = "the next metadata leader does not know that the drain's target has refused replicas",
-      withExceptions = {AssertionError.class, SimulationFailure.class})
+      withExceptions = AssertionError.class)
   void keepsBalancingMovesIfTheMetadataLeaderChangesAfterARefusal() {
     assertBalancingMovesSurviveRetry(
         startRefusedDrain(/* refusalDelays= */ List.of(Duration.ZERO)));
@@ -238,7 +237,10 @@ class StalledMoveTest {
       sendRequest(cluster, new Request.RefuseReplicas(4));
     }
     addNodeWithEndlessCopies(cluster, getNode(cluster, 3).getConfig().zone());
-    cluster.waitUntil("a balancing move", () -> !listShardIds(cluster, 5).isEmpty());
+    for (int stepCount = 0; stepCount < 6000 && listShardIds(cluster, 5).isEmpty(); stepCount++) {
+      cluster.getScheduler().advanceTime(Duration.ofMillis(10));
+    }
+    assertThat(listShardIds(cluster, 5)).as("the balancing moves after 60 s").isNotEmpty();
     return cluster;
   }
 

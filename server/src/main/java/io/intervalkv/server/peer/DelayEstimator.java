@@ -35,7 +35,7 @@ final class DelayEstimator {
 
     maxStallTailNanos = settings.thresholds().maxStallTail().toNanos();
     recordStartup();
-    tick(0, 1);
+    tick(0, 0, 1);
   }
 
   /** Doubles the minimum timeout for a while, because the peer's code is not compiled yet. */
@@ -50,9 +50,11 @@ final class DelayEstimator {
 
   /**
    * @param commonStallNanos see {@link PeerMonitor#getCommonStallNanos}
+   * @param peerStallNanos the recurring stall of this peer. A leader is the node with the fewest
+   *     stalls, so the long ones of its followers must not delay its replacement.
    * @param decay see {@link FailureDetectionSettings#computeDecay}
    */
-  void tick(long commonStallNanos, double decay) {
+  void tick(long commonStallNanos, long peerStallNanos, double decay) {
     recentIndex = (recentIndex + 1) % SUSTAINED_TICK_COUNT;
     recentRoundTripsNanos[recentIndex] = lastRoundTripNanos;
     sustainedRoundTripNanos = Long.MAX_VALUE;
@@ -71,7 +73,9 @@ final class DelayEstimator {
             + ROUND_TRIP_MULTIPLIER * roundTripNanos
             + Math.max(
                 (long) (STALL_MULTIPLIER * commonStallNanos),
-                Math.min(STALL_TAIL_MULTIPLIER * commonStallNanos, maxStallTailNanos));
+                Math.min(
+                    STALL_TAIL_MULTIPLIER * Math.min(commonStallNanos, peerStallNanos),
+                    maxStallTailNanos));
     timeoutNanos =
         Math.min(
             Math.max(expectedGapNanos, minTimeoutNanos + startupAllowanceNanos), maxTimeoutNanos);

@@ -27,6 +27,8 @@ public record FailureDetectionSettings(
   /** A round trip counts with this fraction, so that the distance between zones is not slow. */
   private static final int ROUND_TRIP_DIVISOR = 3;
 
+  private static final double UTILIZATION_WEIGHT = 1.5;
+
   private static final int MAX_EXCLUSION_TIMEOUT_COUNT = 3;
 
   /**
@@ -93,7 +95,7 @@ public record FailureDetectionSettings(
   public record Leadership(
       Duration minTerm, Duration switchMargin, int switchPercent, long warmupRequestCount) {
     public static final Leadership DEFAULT =
-        new Leadership(Duration.ofSeconds(1), Duration.ofMillis(1), 25, 100_000);
+        new Leadership(Duration.ofSeconds(1), Duration.ofMillis(1), 40, 100_000);
 
     private static final int DECISIONS_PER_MIN_TERM = 20;
 
@@ -178,6 +180,14 @@ public record FailureDetectionSettings(
 
   static long computeLinkDelayNanos(long roundTripNanos) {
     return roundTripNanos / ROUND_TRIP_DIVISOR;
+  }
+
+  /**
+   * Returns the part of a round trip that counts against a leader. A busy node's own packets queue
+   * from time to time, and would do so at its successor too.
+   */
+  static long discountRoundTrip(long roundTripNanos, double utilization) {
+    return (long) (roundTripNanos / (1 + UTILIZATION_WEIGHT * utilization));
   }
 
   boolean isLinkMuchSlower(long roundTripNanos, long otherRoundTripNanos) {

@@ -20,6 +20,7 @@ public final class FailureDetector {
   private final StallEstimator stalls = new StallEstimator();
   private long lastPingRunningNanos;
   private long recentExclusionNanos;
+  private double peerUtilization;
   private boolean hasReportedImpairment;
   private boolean isDisconnected;
   private boolean isExcluded;
@@ -102,6 +103,7 @@ public final class FailureDetector {
     }
     lastPingRunningNanos = runningClock.getAsLong();
     hasReportedImpairment = ping.isSenderImpaired();
+    peerUtilization = ping.nodeHealth().utilizationPercent() / 100.0;
     isDisconnected = false;
   }
 
@@ -111,7 +113,7 @@ public final class FailureDetector {
   }
 
   void tick(long commonStallNanos, double decay) {
-    delays.tick(commonStallNanos, decay);
+    delays.tick(commonStallNanos, getRecurringStallNanos(), decay);
     stalls.applyDecay(decay);
   }
 
@@ -122,18 +124,22 @@ public final class FailureDetector {
    */
   void updateExclusion(long bestRoundTripNanos, boolean isCongested) {
     isLastRoundTripSlow =
-        !hasLocalOverload
-            && settings.isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
+        !hasLocalOverload && isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
     boolean isImpaired =
         (hasReportedImpairment && !isCongested)
             || (!hasLocalOverload
-                && settings.isLinkMuchSlower(
-                    delays.getSustainedRoundTripNanos(), bestRoundTripNanos));
+                && isLinkMuchSlower(delays.getSustainedRoundTripNanos(), bestRoundTripNanos));
     isExcluded = isImpaired && recentExclusionNanos < settings.getMaxExclusionNanos();
     if (isExcluded) {
       recentExclusionNanos += tickNanos;
     } else if (!isImpaired) {
       recentExclusionNanos = Math.max(0, recentExclusionNanos - tickNanos / EXCLUSION_RATE_DIVISOR);
     }
+  }
+
+  private boolean isLinkMuchSlower(long roundTripNanos, long bestRoundTripNanos) {
+    return settings.isLinkMuchSlower(
+        FailureDetectionSettings.discountRoundTrip(roundTripNanos, peerUtilization),
+        bestRoundTripNanos);
   }
 }

@@ -67,12 +67,14 @@ public final class HealthMonitor {
   private NodeHealth computeLocalHealth(LoopSample newSample, long nowNanos) {
     long storageNanos = 0;
     long roundTripNanos = 0;
+    double utilization = 0;
     int leaderCount = 0;
     int replicaCount = 0;
     long servedRequestCount = 0;
     for (LoopSample sample : samplesByEndpoint.values()) {
       storageNanos = Math.max(storageNanos, sample.storageNanos);
       roundTripNanos = Math.max(roundTripNanos, sample.roundTripNanos);
+      utilization = Math.max(utilization, sample.load.utilization());
       leaderCount += sample.load.leaderCount();
       replicaCount += sample.load.replicaCount();
       servedRequestCount += sample.load.servedRequestCount();
@@ -84,6 +86,7 @@ public final class HealthMonitor {
         toMicros(scheduling.getLongTermMeanNanos()),
         toMicros(storageNanos),
         toMicros(roundTripNanos),
+        (int) Math.round(100 * utilization),
         leaderPercent,
         saturation.isSaturated(nowNanos),
         servedRequestCount >= settings.warmupRequestCount());

@@ -51,6 +51,8 @@ public final class LoopHealth {
    * Raises the peak, so that a peer whose links queue under the same load keeps its leaderships.
    */
   public void recordOverload() {
+    // Throttling can end the growth of a queue before the loop has been busy for long enough.
+    load.recordQueueGrowth();
     peakDelayNanos = Math.max(peakDelayNanos, settings.thresholds().slowDelay().toNanos() / 2);
   }
 
@@ -78,7 +80,10 @@ public final class LoopHealth {
             * (Math.min(stallNanos, MAX_STALL_NANOS) / 2.0 - meanStallNanos);
     long linkNanos =
         Math.min(
-            FailureDetectionSettings.computeLinkDelayNanos(bestRoundTripNanos), MAX_SAMPLE_NANOS);
+            FailureDetectionSettings.computeLinkDelayNanos(
+                FailureDetectionSettings.discountRoundTrip(
+                    bestRoundTripNanos, load.getUtilization())),
+            MAX_SAMPLE_NANOS);
     delayNanos =
         isDraining
             ? DRAINING_DELAY_NANOS
@@ -99,6 +104,12 @@ public final class LoopHealth {
 
   public boolean isDraining() {
     return isDraining;
+  }
+
+  /** Returns whether the present or the mean delay of the disk is half of a slow loop's. */
+  public boolean isDiskSlow() {
+    return Math.max(storageDelayNanos, getMeanStorageNanos())
+        > settings.thresholds().slowDelay().toNanos() / 2;
   }
 
   /** Returns whether the present delay of the disk exceeds an election timeout. */

@@ -1,21 +1,22 @@
 package io.intervalkv.server.peer;
 
+import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
 /** The leaderships, the CPU utilization and the request queue of one loop. */
 public final class LoopLoad {
-  private static final double UTILIZATION_TIME_CONSTANT_NANOS = 500e6;
+  private static final double UTILIZATION_TIME_CONSTANT_NANOS = 1e9;
 
   /**
-   * A pause of the clients or of another shard is followed by a burst. The idle time before it
-   * keeps the mean over this time below {@link #MIN_OVERLOAD_UTILIZATION} until it has drained.
+   * A stall of the host, of the clients or of another shard is followed by a burst. The time
+   * without work before it keeps the mean over this time below {@link #MIN_OVERLOAD_CPU_SHARE}.
    */
-  private static final double RECENT_TIME_CONSTANT_NANOS = 50e6;
+  private static final double RECENT_TIME_CONSTANT_NANOS = 40e6;
 
-  private static final double MIN_OVERLOAD_UTILIZATION = 0.75;
+  private static final double MIN_OVERLOAD_CPU_SHARE = 0.9;
 
-  /** A queue that grows for this long counts also if the disk or a link is the bottleneck. */
-  private static final long MIN_GROWTH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** Entries that queue on all links for this long show that the links are the bottleneck. */
+  private static final long MIN_CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long OVERLOAD_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -24,12 +25,14 @@ public final class LoopLoad {
   private long servedRequestCount;
   private long lastTickNanos;
   private long lastCpuNanos;
-  private double utilization;
-  private double recentUtilization;
+  private long lastBusyNanos;
+  private double meanCpuShare;
+  private double meanIdleShare = 1;
+  private double recentCpuShare;
   private boolean isQueueGrowing;
 
-  /** Rises while the queue grows, and falls otherwise. */
-  private long growthNanos;
+  /** Rises while the links are congested, and falls otherwise. */
+  private long congestionNanos;
 
   private long overloadExpiryNanos = Long.MIN_VALUE;
 
@@ -56,31 +59,46 @@ public final class LoopLoad {
     return nowNanos < overloadExpiryNanos;
   }
 
-  /** Returns what was reported since the previous tick. */
-  Sample finishTick(long cpuNanos, long nowNanos) {
+  /** Returns the share of CPU time in the time that the host has left to the loop. */
+  double getUtilization() {
+    return meanCpuShare / Math.max(meanCpuShare + meanIdleShare, Double.MIN_NORMAL);
+  }
+
+  /**
+   * Returns what was reported since the previous tick. A queue that grows because of the disk or of
+   * the network's latency is no overload: spread leaders would cause more syncs and more packets.
+   *
+   * @param isCongested whether entries take longer than pings to all followers
+   */
+  Sample finishTick(EventLoop loop, boolean isCongested, long nowNanos) {
     long elapsedNanos = Math.max(1, nowNanos - lastTickNanos);
-    double tickUtilization = Math.min(1, (double) (cpuNanos - lastCpuNanos) / elapsedNanos);
+    long cpuNanos = loop.getCpuNanos();
+    long busyNanos = loop.getBusyNanos();
+    double cpuShare = Math.min(1, (double) (cpuNanos - lastCpuNanos) / elapsedNanos);
+    double idleShare = Math.max(0, 1 - (double) (busyNanos - lastBusyNanos) / elapsedNanos);
     lastTickNanos = nowNanos;
     lastCpuNanos = cpuNanos;
-    utilization +=
-        LoopHealth.computeWeight(elapsedNanos, UTILIZATION_TIME_CONSTANT_NANOS)
-            * (tickUtilization - utilization);
-    recentUtilization +=
+    lastBusyNanos = busyNanos;
+    double weight = LoopHealth.computeWeight(elapsedNanos, UTILIZATION_TIME_CONSTANT_NANOS);
+    meanCpuShare += weight * (cpuShare - meanCpuShare);
+    meanIdleShare += weight * (idleShare - meanIdleShare);
+    recentCpuShare +=
         LoopHealth.computeWeight(elapsedNanos, RECENT_TIME_CONSTANT_NANOS)
-            * (tickUtilization - recentUtilization);
+            * (cpuShare - recentCpuShare);
     // One long tick, such as a stall, is not enough.
-    long stepNanos = Math.min(elapsedNanos, MIN_GROWTH_NANOS / 2);
-    growthNanos =
-        Math.clamp(growthNanos + (isQueueGrowing ? stepNanos : -stepNanos), 0, MIN_GROWTH_NANOS);
+    long stepNanos = Math.min(elapsedNanos, MIN_CONGESTION_NANOS / 10);
+    congestionNanos =
+        Math.clamp(
+            congestionNanos + (isCongested ? stepNanos : -stepNanos), 0, MIN_CONGESTION_NANOS);
     boolean isOverloaded =
-        isQueueGrowing
-            && (recentUtilization > MIN_OVERLOAD_UTILIZATION || growthNanos == MIN_GROWTH_NANOS);
+        (isQueueGrowing && recentCpuShare > MIN_OVERLOAD_CPU_SHARE)
+            || congestionNanos == MIN_CONGESTION_NANOS;
     if (isOverloaded) {
       overloadExpiryNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
     }
 
     Sample sample =
-        new Sample(leaderCount, replicaCount, servedRequestCount, isOverloaded, utilization);
+        new Sample(leaderCount, replicaCount, servedRequestCount, isOverloaded, getUtilization());
     leaderCount = 0;
     replicaCount = 0;
     isQueueGrowing = false;
@@ -90,7 +108,7 @@ public final class LoopLoad {
   /**
    * The counts of replicas are those of data shards.
    *
-   * @param utilization the share of the time in which the loop's thread has run
+   * @param utilization see {@link #getUtilization}
    */
   record Sample(
       int leaderCount,

@@ -40,7 +40,8 @@ public final class LoopSampler {
   public void tick(long nowNanos) {
     peerMonitor.getHealthMonitor().getSchedulingSampler().continueSampling();
     sampleRoundTrip(nowNanos);
-    LoopLoad.Sample loadSample = load.finishTick(loop.getCpuNanos(), nowNanos);
+    LoopLoad.Sample loadSample =
+        load.finishTick(loop, peerMonitor.isReplicationDelayed(), nowNanos);
     if (nowNanos >= nextSampleNanos || loadSample.isOverloaded()) {
       publishSample(loadSample, nowNanos);
     }

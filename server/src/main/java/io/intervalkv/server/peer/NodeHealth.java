@@ -5,13 +5,13 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 
 /**
- * What a node reports to its peers for the choice of leaders. Followers measure the delays too, and
- * leading hardly changes them.
+ * What a node reports to its peers for the choice of leaders. Followers measure the delays too.
  *
  * @param schedulingMicros the mean delay with which a sleeping thread has woken up recently
  * @param longTermSchedulingMicros the same over a longer period
  * @param storageMicros see {@link LoopHealth#getMeanStorageNanos}
  * @param roundTripMicros the round trip to the nearest peer, without queueing
+ * @param utilizationPercent the highest {@link LoopLoad#getUtilization} of its loops
  * @param leaderPercent the share of the node's data replicas that lead
  * @param isSaturated see {@link SaturationTracker}
  * @param isWarm whether the process has served enough requests to have compiled a leader's code
@@ -21,6 +21,7 @@ public record NodeHealth(
     int longTermSchedulingMicros,
     int storageMicros,
     int roundTripMicros,
+    int utilizationPercent,
     int leaderPercent,
     boolean isSaturated,
     boolean isWarm)
@@ -28,7 +29,13 @@ public record NodeHealth(
   /** A request needs its leader's thread at its arrival, its round, the sync and the commit. */
   private static final int WAKEUPS_PER_REQUEST = 4;
 
-  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0, 0, 0, false, false);
+  /**
+   * A leader's own packets and threads raise its delays by about this much, and would raise those
+   * of its successor too. See journal/gathered-leaders-overload.md.
+   */
+  private static final long MICROS_PER_UTILIZATION_PERCENT = 25;
+
+  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0, 0, 0, 0, false, false);
 
   /** Returns the delay that the node adds to a request if it leads now. */
   public long getDelayMicros() {
@@ -41,7 +48,8 @@ public record NodeHealth(
   }
 
   private long computeDelayMicros(long wakeupMicros) {
-    return WAKEUPS_PER_REQUEST * wakeupMicros + storageMicros + roundTripMicros;
+    long measuredMicros = WAKEUPS_PER_REQUEST * wakeupMicros + storageMicros + roundTripMicros;
+    return Math.max(0, measuredMicros - MICROS_PER_UTILIZATION_PERCENT * utilizationPercent);
   }
 
   @Override
@@ -50,6 +58,7 @@ public record NodeHealth(
     writer.writeVarLong(longTermSchedulingMicros);
     writer.writeVarLong(storageMicros);
     writer.writeVarLong(roundTripMicros);
+    writer.writeVarLong(utilizationPercent);
     writer.writeVarLong(leaderPercent);
     writer.writeBoolean(isSaturated);
     writer.writeBoolean(isWarm);
@@ -62,18 +71,20 @@ public record NodeHealth(
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readVarInt(),
+        reader.readVarInt(),
         reader.readBoolean(),
         reader.readBoolean());
   }
 
   @Override
   public String toString() {
-    return "scheduling_us=%d long_term_scheduling_us=%d storage_us=%d round_trip_us=%d leader_percent=%d saturated=%b warm=%b"
+    return "scheduling_us=%d long_term_scheduling_us=%d storage_us=%d round_trip_us=%d utilization_percent=%d leader_percent=%d saturated=%b warm=%b"
         .formatted(
             schedulingMicros,
             longTermSchedulingMicros,
             storageMicros,
             roundTripMicros,
+            utilizationPercent,
             leaderPercent,
             isSaturated,
             isWarm);

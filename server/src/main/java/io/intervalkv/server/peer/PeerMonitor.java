@@ -51,6 +51,7 @@ public final class PeerMonitor {
   private long roundTripNanos;
   private long bestRoundTripNanos = Long.MAX_VALUE;
   private boolean isReplicationThrottled;
+  private boolean isReplicationDelayed;
   private long congestionEndNanos = Long.MIN_VALUE;
 
   /**
@@ -188,7 +189,8 @@ public final class PeerMonitor {
     Arrays.sort(roundTripsNanos, 0, responsiveCount);
     roundTripNanos = responsiveCount == 0 ? 0 : roundTripsNanos[(responsiveCount - 1) / 2];
     isReplicationThrottled = throttledCount > 1 && throttledCount == responsiveCount;
-    if (delayedCount > 1 && delayedCount == responsiveCount) {
+    isReplicationDelayed = delayedCount > 1 && delayedCount == responsiveCount;
+    if (isReplicationDelayed) {
       congestionEndNanos = nowNanos + CONGESTION_NANOS;
     }
   }
@@ -238,6 +240,11 @@ public final class PeerMonitor {
   /** Returns whether entries reach each of several responsive peers much later than pings. */
   boolean isReplicationThrottled() {
     return isReplicationThrottled;
+  }
+
+  /** Like {@link #isReplicationThrottled}, but for a shorter delay. */
+  boolean isReplicationDelayed() {
+    return isReplicationDelayed;
   }
 
   /** Returns a clock that stops while this loop is stalled. */

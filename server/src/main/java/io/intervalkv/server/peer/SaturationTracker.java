@@ -6,9 +6,9 @@ package io.intervalkv.server.peer;
  */
 final class SaturationTracker {
   /** The limit of a loop's CPU utilization grows from this value with the share that it leads. */
-  private static final double MIN_UTILIZATION_LIMIT = 0.5;
+  private static final double MIN_UTILIZATION_LIMIT = 0.7;
 
-  private static final double MAX_UTILIZATION_LIMIT = 0.85;
+  private static final double MAX_UTILIZATION_LIMIT = 0.9;
 
   /** An attempt has succeeded once it has lasted this many times the shortest backoff. */
   private static final int SUCCESS_FACTOR = 2;

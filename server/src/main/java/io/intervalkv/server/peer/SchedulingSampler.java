@@ -12,6 +12,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class SchedulingSampler {
   private static final int SLEEPS_PER_TICK = 2;
 
+  /**
+   * The threads of a busy leader cause most of the shorter delays, and would follow the leadership.
+   */
+  private static final long IGNORED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   /** With this limit, no single stall, such as a collector pause, moves a leadership. */
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -49,11 +54,11 @@ final class SchedulingSampler {
   }
 
   private void recordDelay(long measuredNanos) {
-    long delayNanos = Math.clamp(measuredNanos, 0, MAX_DELAY_NANOS);
+    long delayNanos = Math.clamp(measuredNanos - IGNORED_DELAY_NANOS, 0, MAX_DELAY_NANOS);
     // A delay of several sleeps also stands for the shorter ones that further probes would have
     // had.
     double durationNanos = Math.max(sleepNanos, delayNanos);
-    double sampleNanos = Math.min(delayNanos, (delayNanos + sleepNanos) / 2.0);
+    double sampleNanos = Math.min((double) delayNanos, (delayNanos + sleepNanos) / 2.0);
     double recentNanos = recentMeanNanos;
     recentMeanNanos =
         recentNanos + (sampleNanos - recentNanos) * durationNanos / RECENT_TIME_CONSTANT_NANOS;

@@ -9,6 +9,10 @@ final class LeaderCandidate {
 
   final int memberId;
   final NodeHealth health;
+
+  /** Whether a cold node may start to lead a shard now. */
+  boolean isWarmupDue = true;
+
   private final long[] penalties = new long[CRITERIA.length];
 
   /** Creates a candidate that meets all criteria. */

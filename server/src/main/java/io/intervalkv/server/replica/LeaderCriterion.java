@@ -30,7 +30,7 @@ enum LeaderCriterion {
   HEALTH(TransferMode.PLANNED, "that node is healthier"),
   /** The term has lasted long enough for all nodes to have seen its effect. */
   MIN_TERM_ENDED,
-  /** A new process leads its share, and no more, until it has compiled a leader's code. */
+  /** A new process leads one shard, and no more, until it has compiled a leader's code. */
   WARMUP(TransferMode.PLANNED, "a node is warming up"),
   /** The node leads the most shards, while none is saturated. */
   GATHERING(TransferMode.PLANNED, "the leaders of the group gather there"),

@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.peer.NodeHealth;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +22,9 @@ final class LeaderSelection {
   /** The replica that should take over, and the first criterion in which it is better. */
   record Successor(int memberId, LeaderCriterion criterion) {}
 
+  /** Smaller differences change between two views, and would divide the loops of a node. */
+  private static final long DELAY_STEP_MICROS = 100;
+
   private LeaderSelection() {}
 
   /** Returns whether the leader of {@code shard} follows the health and the load of its nodes. */
@@ -31,12 +35,14 @@ final class LeaderSelection {
   /**
    * Adds the penalties that follow from the map and from {@link NodeHealth}, and compares.
    *
+   * @param successionOffset see {@link ElectionPolicy#getSuccessionOffset}
    * @param candidates the present leader, and then its followers in the order of their succession
    * @return null if the present leader is the best one
    */
   static @Nullable Successor selectSuccessor(
       ClusterMap map,
       ShardInfo shard,
+      int successionOffset,
       List<LeaderCandidate> candidates,
       FailureDetectionSettings.Leadership settings) {
     int preferredId = shard.replicas().getFirst();
@@ -46,7 +52,19 @@ final class LeaderSelection {
       candidate.setPenalty(LeaderCriterion.SUCCESSION_ORDER, index);
     }
     if (isFollowingHealth(map, shard)) {
-      assessHealth(candidates, preferredId, settings);
+      boolean isGathering = candidates.stream().noneMatch(LeaderSelection::preventsGathering);
+      int ownerId = findOwnerId(shard, successionOffset, candidates);
+      for (LeaderCandidate candidate : candidates) {
+        NodeHealth health = candidate.health;
+        candidate.setFailed(
+            LeaderCriterion.HEADROOM, health.isSaturated() && candidate.memberId != ownerId);
+        boolean isWarmingUp =
+            !health.isWarm()
+                && candidate.memberId == preferredId
+                && (!isGathering || (candidate.isWarmupDue && isFirstPreferredShard(map, shard)));
+        candidate.setPenalty(LeaderCriterion.WARMUP, isWarmingUp ? 0 : health.isWarm() ? 1 : 2);
+      }
+      assessHealth(candidates, isGathering, settings);
     }
     LeaderCandidate leader = candidates.getFirst();
     LeaderCandidate best = Collections.min(candidates, LeaderCandidate::compareAll);
@@ -55,21 +73,43 @@ final class LeaderSelection {
         : new Successor(best.memberId, best.findFirstDifference(leader));
   }
 
+  /**
+   * Returns the replica to whose share the shard belongs: its preferred leader, or while that one
+   * cannot lead, the first to campaign after it. The other nodes thus divide its share evenly.
+   */
+  private static int findOwnerId(
+      ShardInfo shard, int successionOffset, List<LeaderCandidate> candidates) {
+    List<Integer> memberIds = new ArrayList<>(shard.replicas());
+    Collections.rotate(memberIds.subList(1, memberIds.size()), successionOffset);
+    for (int memberId : memberIds) {
+      for (LeaderCandidate candidate : candidates) {
+        if (candidate.memberId == memberId
+            && !candidate.hasFailed(LeaderCriterion.PROBATION_ENDED)) {
+          return memberId;
+        }
+      }
+    }
+    return Endpoints.NONE;
+  }
+
+  /** The requests of a failing node queue too, which says nothing about the others' capacity. */
+  private static boolean preventsGathering(LeaderCandidate candidate) {
+    return candidate.health.isSaturated() && !candidate.hasFailed(LeaderCriterion.PROBATION_ENDED);
+  }
+
+  /** One shard gives the compiler of a new process its profile, and leaves it the CPU time. */
+  private static boolean isFirstPreferredShard(ClusterMap map, ShardInfo shard) {
+    int nodeId = Endpoints.getNodeId(shard.replicas().getFirst());
+    return map.getDataShards().stream()
+        .filter(other -> Endpoints.getNodeId(other.replicas().getFirst()) == nodeId)
+        .allMatch(other -> other.shardId() >= shard.shardId());
+  }
+
   private static void assessHealth(
       List<LeaderCandidate> candidates,
-      int preferredId,
+      boolean isGathering,
       FailureDetectionSettings.Leadership settings) {
     LeaderCandidate leader = candidates.getFirst();
-    boolean isGathering = true;
-    for (LeaderCandidate candidate : candidates) {
-      boolean isPreferred = candidate.memberId == preferredId;
-      NodeHealth health = candidate.health;
-      // The requests of a failing node queue too, which says nothing about the others' capacity.
-      isGathering &= !health.isSaturated() || candidate.hasFailed(LeaderCriterion.PROBATION_ENDED);
-      candidate.setFailed(LeaderCriterion.HEADROOM, health.isSaturated() && !isPreferred);
-      candidate.setPenalty(LeaderCriterion.WARMUP, health.isWarm() ? 1 : isPreferred ? 0 : 2);
-    }
-
     // Only a replica that could lead sets the standard for the others.
     LeaderCandidate usable =
         Collections.min(
@@ -102,15 +142,14 @@ final class LeaderSelection {
   }
 
   /**
-   * Orders nodes by their share of the leaderships. Equal shares are ordered by node id, on which
-   * all of their leaders agree. Nodes without any are ordered by their delay.
+   * Orders nodes by their share of the leaderships, those without any by their delay, and then by
+   * node id, on which all leaders of a group agree.
    */
   private static long computeGatheringPenalty(LeaderCandidate candidate) {
     int leaderPercent = candidate.health.leaderPercent();
-    long tiebreaker =
-        leaderPercent == 0
-            ? Math.min(candidate.health.getExpectedDelayMicros(), Integer.MAX_VALUE)
-            : Endpoints.getNodeId(candidate.memberId);
-    return ((100L - leaderPercent) << Integer.SIZE) + tiebreaker;
+    long delayStepCount =
+        leaderPercent == 0 ? candidate.health.getExpectedDelayMicros() / DELAY_STEP_MICROS : 0;
+    return ((100 - leaderPercent + delayStepCount) << Integer.SIZE)
+        + Endpoints.getNodeId(candidate.memberId);
   }
 }

@@ -150,7 +150,7 @@ final class LeadershipPolicy {
     }
     Peer peer = peers.getPeer(targetId);
     successor = null;
-    if (mode == TransferMode.IMMEDIATE || criterion == LeaderCriterion.RUNNING) {
+    if (mode != TransferMode.PLANNED) {
       lastTargetId = targetId;
       retry.recordFailure(nowNanos);
       retry.recordAttempt(nowNanos);
@@ -179,6 +179,11 @@ final class LeadershipPolicy {
       // target.
       case MOVE_TARGET_REACHED ->
           search.hasLowerRank(target.memberId()) ? TransferMode.PREPARED : TransferMode.PLANNED;
+      case RANK ->
+          loopHealth.isMuchSlower(peer.getPeakDelayNanos()) && !peer.getDetector().isLate()
+              ? TransferMode.IMMEDIATE
+              : TransferMode.PLANNED;
+      case LOW_DELAY -> loopHealth.isDiskSlow() ? TransferMode.IMMEDIATE : TransferMode.UNPREPARED;
       case HEADROOM ->
           loopHealth.getLoad().isOverloaded(nowNanos)
                   && peer.getNodeHealth().isWarm()

@@ -41,6 +41,12 @@ final class SuccessorSearch {
   /** A leader with this many times the delay of a follower ignores its repeated failures. */
   private static final double PROBATION_DELAY_RATIO = 1.5;
 
+  /**
+   * The nodes of a returning zone start their warm-ups in different slots of one minimum term,
+   * because each further leading node costs every client a packet per pass.
+   */
+  private static final int WARMUP_SLOT_COUNT = 31;
+
   private final ReplicaEnvironment environment;
   private final RaftReplica raft;
   private final MemberPeers peers;
@@ -99,7 +105,7 @@ final class SuccessorSearch {
           LeaderCriterion.PREPARATION_STARTED, candidate.memberId != situation.preparedId);
     }
     return LeaderSelection.selectSuccessor(
-        environment.getClusterMap(), shard, candidates, settings);
+        environment.getClusterMap(), shard, situation.successionOffset, candidates, settings);
   }
 
   /** A slow follower needs some time to store the first entry of a term, and counts meanwhile. */
@@ -133,7 +139,7 @@ final class SuccessorSearch {
         isSlow
             ? followers.stream()
                 .filter(follower -> !peers.getPeer(follower.memberId()).isPortBlocked())
-                .mapToInt(follower -> getLeaderRank(follower.memberId()))
+                .mapToInt(follower -> Math.max(rank, getLeaderRank(follower.memberId())))
                 .min()
                 .orElse(rank)
             : rank);
@@ -170,6 +176,10 @@ final class SuccessorSearch {
     candidate.setPenalty(LeaderCriterion.RANK, getLeaderRank(memberId));
     candidate.setPenalty(LeaderCriterion.LOW_DELAY, isSlow ? 2 : retryPenalty);
     candidate.setFailed(LeaderCriterion.MIN_TERM_ENDED, situation.isTermNew);
+    candidate.isWarmupDue =
+        (nowNanos / settings.minTerm().toNanos() + Endpoints.getNodeId(memberId))
+                % WARMUP_SLOT_COUNT
+            == 0;
     return candidate;
   }
 

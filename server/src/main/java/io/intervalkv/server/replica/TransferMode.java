@@ -5,8 +5,8 @@ enum TransferMode {
   /** Nothing. The transfer needs no write to the source's disk. */
   IMMEDIATE,
   /**
-   * Nothing, and the source votes for the target in advance. An answer of the target would wait in
-   * the queue of a saturated source, whose followers would then depose it first.
+   * Nothing, and the source votes for the target in advance. An answer of the target would wait for
+   * the next stall of the source, or in its queue.
    */
   UNPREPARED,
   /** The target has loaded the keys in use, and has answered. */

@@ -27,10 +27,19 @@ class DelayEstimatorTest {
   }
 
   @Test
+  void anticipatesLongerStallsOnlyOfPeerThatHasStalls() {
+    runSteadyTicks(Duration.ofMillis(2), Duration.ofMillis(30));
+    assertThat(Math.round(estimator.getElectionTimeoutNanos() / 1e6)).isEqualTo(10 + 4 + 90);
+
+    estimator.tick(TimeUnit.MILLISECONDS.toNanos(30), /* peerStallNanos= */ 0, 1);
+    assertThat(estimator.getElectionTimeoutNanos()).isEqualTo(MIN_TIMEOUT_NANOS);
+  }
+
+  @Test
   void excludesOneOutlierFromSustainedRoundTrip() {
     runSteadyTicks(Duration.ofMillis(2), Duration.ZERO);
     estimator.recordRoundTrip(TimeUnit.SECONDS.toNanos(1));
-    estimator.tick(0, 1);
+    estimator.tick(0, 0, 1);
     assertThat(estimator.getSustainedRoundTripNanos()).isEqualTo(2_000_000);
   }
 
@@ -40,7 +49,7 @@ class DelayEstimatorTest {
 
     estimator.recordRoundTrip(TimeUnit.SECONDS.toNanos(2));
     for (int tick = 0; tick < 100; tick++) {
-      estimator.tick(0, 1);
+      estimator.tick(0, 0, 1);
     }
 
     assertThat(estimator.getElectionTimeoutNanos()).isEqualTo(MIN_TIMEOUT_NANOS);
@@ -50,7 +59,9 @@ class DelayEstimatorTest {
     for (int tick = 0; tick < 20_000; tick++) {
       estimator.recordRoundTrip(roundTrip.toNanos());
       estimator.tick(
-          commonStall.toNanos(), SETTINGS.computeDecay(SETTINGS.tickInterval().toNanos()));
+          commonStall.toNanos(),
+          commonStall.toNanos(),
+          SETTINGS.computeDecay(SETTINGS.tickInterval().toNanos()));
     }
   }
 }

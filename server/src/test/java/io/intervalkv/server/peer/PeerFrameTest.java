@@ -81,7 +81,7 @@ class PeerFrameTest {
             6,
             7,
             true,
-            new NodeHealth(8, 16, 9, 10, 17, true, false),
+            new NodeHealth(8, 16, 9, 10, 18, 17, true, false),
             new PeerFrame.PingCounts(12, 13, 14),
             15));
     frames.add(new PeerFrame.RepairRequest(7, -5, new RepairQuery(new byte[] {0}, 3)));

@@ -28,7 +28,9 @@ class LeaderSelectionTest {
   private final Map<Integer, LeaderCriterion> failuresByNodeId = new HashMap<>();
   private int[] delaysMicros = {3000, 3000, 1000};
   private int[] longTermSchedulingMicros = {0, 0, 0};
+  private int[] utilizationPercents = {0, 0, 0};
   private int[] leaderPercents = {34, 34, 34};
+  private int successionOffset;
   private Set<Integer> warmNodeIds = Set.of();
   private List<String> hosts = List.of("10.0.0.1", "10.0.0.2", "10.0.0.3");
 
@@ -47,7 +49,7 @@ class LeaderSelectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1600, 3, 1", "1700, 3, 3", "2200, 1, 1", "2300, 1, 3"})
+  @CsvSource({"1700, 3, 1", "1800, 3, 3", "2400, 1, 1", "2500, 1, 3"})
   void selectsPreferredLeaderOnlyIfItIsHealthy(
       int preferredDelayMicros, int leaderNodeId, int expectedNodeId) {
     delaysMicros[0] = preferredDelayMicros;
@@ -55,7 +57,7 @@ class LeaderSelectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2200, 2", "2300, 3"})
+  @CsvSource({"2400, 2", "2500, 3"})
   void leavesLeaderOnlyBeyondMargin(int leaderDelayMicros, int expectedNodeId) {
     delaysMicros[1] = leaderDelayMicros;
     assertThat(selectNodeId(2, 1, 3)).isEqualTo(expectedNodeId);
@@ -104,11 +106,22 @@ class LeaderSelectionTest {
   @Test
   void gathersOnLargestShareWhileThatNodeWouldKeepIt() {
     setWarmGroup(0, 30, 70);
-    delaysMicros[2] = 2200;
+    delaysMicros[2] = 2400;
     assertThat(List.of(selectNodeId(2, 1, 3), selectNodeId(3, 1, 2))).containsOnly(3);
 
-    delaysMicros[2] = 2300;
+    delaysMicros[2] = 2500;
     assertThat(List.of(selectNodeId(2, 1, 3), selectNodeId(3, 1, 2))).containsOnly(2);
+  }
+
+  @Test
+  void keepsLeaderThatOnlyItsOwnLoadDelays() {
+    setWarmGroup(0, 100, 0);
+    delaysMicros = new int[] {2200, 4600, 2200};
+    utilizationPercents = new int[] {12, 60, 12};
+    assertThat(selectNodeId(2, 1, 3)).isEqualTo(2);
+
+    utilizationPercents[1] = 12;
+    assertThat(selectNodeId(2, 1, 3)).isEqualTo(1);
   }
 
   @Test
@@ -129,6 +142,18 @@ class LeaderSelectionTest {
 
     saturatedNodeIds.add(3);
     assertThat(selectNodeId(3, 1, 2)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 3"})
+  void dividesShareOfFailedNodeBetweenSaturatedSurvivors(int offset, int expectedNodeId) {
+    setWarmGroup(0, 100, 0);
+    successionOffset = offset;
+    saturatedNodeIds.add(2);
+    assertThat(selectNodeId(2, 3)).isEqualTo(expectedNodeId);
+
+    saturatedNodeIds.add(3);
+    assertThat(List.of(selectNodeId(2, 3), selectNodeId(3, 2))).containsOnly(expectedNodeId);
   }
 
   @Test
@@ -170,6 +195,7 @@ class LeaderSelectionTest {
     return LeaderSelection.selectSuccessor(
         new ClusterMap(1, 1, nodes, new ShardInfo(0, HashRange.EMPTY, replicas), List.of(shard)),
         shard,
+        successionOffset,
         IntStream.of(candidateNodeIds).mapToObj(this::createCandidate).toList(),
         FailureDetectionSettings.Leadership.DEFAULT);
   }
@@ -183,6 +209,7 @@ class LeaderSelectionTest {
                 longTermSchedulingMicros[nodeId - 1],
                 0,
                 delaysMicros[nodeId - 1],
+                utilizationPercents[nodeId - 1],
                 leaderPercents[nodeId - 1],
                 saturatedNodeIds.contains(nodeId),
                 warmNodeIds.contains(nodeId)));
