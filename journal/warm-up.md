@@ -52,3 +52,19 @@ in all variants before these two options. That run was not repeated with them.
 
 At 50,000/s, a node's loops used 58.2 to 59.5 µs per commit in three runs on 16 shared cores, 53.8 with 5 cores per node, and 55.6 with one core per loop. The clients, which did not change, used 77 to 79, 72 and 77 µs,
 so part of that is drift. Pinning was not adopted: it was not tried near saturation, and a node with more leaders or a compaction could not use its neighbors' idle cores.
+
+## The first conflicts and the first overload
+
+The first backlog reaches branches that C2 has never seen: waits, rejections, intent queues, refusals. In one run it caused about 100 deoptimizations on each node within
+two seconds, and an end-to-end p99 of 1.7 s. The warm-up's 48 threads on 20,000 keys seldom got there, and a benchmark's temporary cluster had no warm-up at all.
+
+The warm-up now also updates four contended keys, with retries, abandoned intents and counters, and starts a burst of 2,000 transactions. A benchmark that has a warm-up of its own
+starts its nodes with it, as they start by default. One run of 42 s at 7,000/s, with a burst of 25,000/s, in which each node had another warm-up:
+
+| Warm-up | Deoptimizations of C2 code | Of those, in the 2 s of the first backlog | Compilers' CPU |
+|---|---:|---:|---:|
+| None | 393 | 134 | 8.1 s |
+| The previous one | 147 | 59 | 5.4 s |
+| With conflicts and a burst | 112 | 28 | 4.6 s |
+
+The later burst still caused about 18 on each node, in long intent queues and reply backlogs. The nodes of one run share their transactions, so the run does not show the gain in latency.

@@ -106,7 +106,8 @@ public enum Fault {
   /** Returns flags for the nodes of a temporary cluster, for a run of these durations. */
   public List<String> createServerFlags(int warmupSeconds, int seconds) {
     List<String> flags = new ArrayList<>();
-    if (isMaintenance() && warmupSeconds > 0) {
+    // A short run has no steady state to protect, and saves the time of the nodes' own warm-up.
+    if (warmupSeconds > (isMaintenance() ? 0 : ServerDefaults.WARMUP_SECONDS)) {
       flags.add("--warmup-seconds=" + Math.min(warmupSeconds, ServerDefaults.WARMUP_SECONDS));
     }
     if (this == MEMBERSHIP) {

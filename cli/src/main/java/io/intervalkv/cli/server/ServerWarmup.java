@@ -118,6 +118,7 @@ final class ServerWarmup {
       cluster.stopNode(0);
       runTransactions(database, endNanos - loadDuration.toNanos() / 2);
       cluster.startNode(0);
+      WarmupLoad.startBurst(database);
     }
   }
 }

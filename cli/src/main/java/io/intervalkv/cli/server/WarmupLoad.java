@@ -1,5 +1,8 @@
 package io.intervalkv.cli.server;
 
+import io.intervalkv.client.TransactionOptions;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
@@ -23,25 +26,83 @@ final class WarmupLoad {
   private static final int MAX_VALUE_BYTES = 512;
   private static final int TRANSACTIONS_PER_RARE_REQUEST = 100;
 
+  private static final int CONTENDED_KEY_COUNT = 4;
+  private static final int TRANSACTIONS_PER_CONFLICT = 8;
+  private static final int BURST_TRANSACTION_COUNT = 2000;
+  private static final Key COUNTER_KEY = Key.of("counter");
+
+  /** Nothing waits for the requests with these options, so the timeout bounds their backlog. */
+  private static final TransactionOptions BRIEF_OPTIONS =
+      TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(400));
+
   private WarmupLoad() {}
 
   /** Runs one transaction at a time, until {@link System#nanoTime} reaches {@code endNanos}. */
   static void runTransactions(Database database, long endNanos) {
     while (System.nanoTime() - endNanos < 0) {
       try {
-        runTransaction(database, ThreadLocalRandom.current());
+        RandomGenerator random = ThreadLocalRandom.current();
+        if (random.nextInt(TRANSACTIONS_PER_CONFLICT) == 0) {
+          startConflict(database, random);
+        }
+        runTransaction(database, random);
       } catch (DatabaseException ignored) {
         // Conflicts and refusals are among the paths to warm up.
       }
     }
   }
 
-  static CommitResult runTransaction(Database database, RandomGenerator random) {
+  /** Starts more transactions than the nodes can serve, so that they queue and refuse some. */
+  static void startBurst(Database database) {
+    for (int index = 0; index < BURST_TRANSACTION_COUNT; index++) {
+      List<Key> keys = drawKeys(ThreadLocalRandom.current());
+      var _ = startUpdate(database, keys, keys.subList(0, 2), /* hasHints= */ index % 2 == 0);
+    }
+  }
+
+  /** Causes waits for votes and intents, rejections, retries with claims, and expired leases. */
+  private static void startConflict(Database database, RandomGenerator random) {
     List<Key> keys =
-        Stream.generate(() -> drawKey(random))
+        random
+            .ints(0, CONTENDED_KEY_COUNT)
             .distinct()
-            .limit(random.nextInt(3, MAX_KEYS_PER_TRANSACTION + 1))
+            .limit(2)
+            .mapToObj(index -> Key.of("contended" + index))
             .toList();
+    Transaction transaction = database.beginTransaction(BRIEF_OPTIONS);
+    switch (random.nextInt(16)) {
+      case 0 -> {
+        var _ = transaction.getAllForUpdateAsync(keys);
+        return;
+      }
+      case 1 -> transaction.putCounter(COUNTER_KEY, 0);
+      case 2, 3, 4 -> transaction.add(COUNTER_KEY, 1, 0, CONTENDED_KEY_COUNT);
+      case 5 -> transaction.put(keys.getFirst(), new byte[1]);
+      default -> {
+        transaction.rollback();
+        var _ =
+            startUpdate(
+                database, keys, keys.subList(0, random.nextInt(1, 3)), random.nextBoolean());
+        return;
+      }
+    }
+    var _ = transaction.commitAsync();
+  }
+
+  private static CompletableFuture<Void> startUpdate(
+      Database database, List<Key> keys, List<Key> writtenKeys, boolean hasHints) {
+    List<Key> otherKeys = keys.subList(writtenKeys.size(), keys.size());
+    return database.runTransactionAsync(
+        BRIEF_OPTIONS,
+        transaction ->
+            (hasHints
+                    ? transaction.getAllForUpdateAsync(writtenKeys, otherKeys)
+                    : transaction.getAllAsync(keys))
+                .thenRun(() -> writtenKeys.forEach(key -> transaction.put(key, new byte[1]))));
+  }
+
+  static CommitResult runTransaction(Database database, RandomGenerator random) {
+    List<Key> keys = drawKeys(random);
     List<Key> writtenKeys = keys.subList(1, 1 + keys.size() / 2);
     Transaction transaction = database.beginTransaction();
     var _ =
@@ -67,6 +128,13 @@ final class WarmupLoad {
           default -> null;
         };
     return result;
+  }
+
+  private static List<Key> drawKeys(RandomGenerator random) {
+    return Stream.generate(() -> drawKey(random))
+        .distinct()
+        .limit(random.nextInt(3, MAX_KEYS_PER_TRANSACTION + 1))
+        .toList();
   }
 
   private static Key drawKey(RandomGenerator random) {
