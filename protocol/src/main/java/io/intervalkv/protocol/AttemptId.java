@@ -1,5 +1,8 @@
 package io.intervalkv.protocol;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -13,6 +16,13 @@ import java.util.HexFormat;
  * @param homePosition a hash position of the home shard, which keeps the outcome for queries
  */
 public record AttemptId(long creationMicros, long nonce, int homePosition) implements Encodable {
+  public static final int ENCODED_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeLong(creationMicros);
@@ -22,6 +32,21 @@ public record AttemptId(long creationMicros, long nonce, int homePosition) imple
 
   public static AttemptId decode(BinaryReader reader) {
     return new AttemptId(reader.readNonNegativeLong(), reader.readLong(), reader.readInt());
+  }
+
+  /** Reads a field of the id that is encoded at {@code offset}, without an allocation. */
+  public static long readCreationMicros(byte[] bytes, int offset) {
+    return (long) LONG_VIEW.get(bytes, offset);
+  }
+
+  /** See {@link #readCreationMicros}. */
+  public static long readNonce(byte[] bytes, int offset) {
+    return (long) LONG_VIEW.get(bytes, offset + Long.BYTES);
+  }
+
+  /** See {@link #readCreationMicros}. */
+  public static int readHomePosition(byte[] bytes, int offset) {
+    return (int) INT_VIEW.get(bytes, offset + 2 * Long.BYTES);
   }
 
   /** Returns the text form that applications and the {@code outcome} command use. */

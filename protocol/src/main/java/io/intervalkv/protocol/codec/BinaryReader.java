@@ -104,6 +104,16 @@ public final class BinaryReader {
     return readBoolean() ? readBytes() : null;
   }
 
+  /** Consumes what {@link #readNullableBytes} would, and returns its length, or -1 for null. */
+  public int skipNullableBytes() {
+    if (!readBoolean()) {
+      return -1;
+    }
+    int length = readVarInt();
+    skipBytes(length);
+    return length;
+  }
+
   public String readString() {
     int length = readVarInt();
     return new String(buffer, advancePosition(length), length, StandardCharsets.UTF_8);
@@ -146,6 +156,13 @@ public final class BinaryReader {
       values[index] = readVarInt();
     }
     return values;
+  }
+
+  /** Consumes what {@link #readIntArray} would. */
+  public void skipIntArray() {
+    for (int count = readVarInt(); count > 0; count--) {
+      readVarLong();
+    }
   }
 
   /** Returns a reader of the remaining bytes, which has its own position. */

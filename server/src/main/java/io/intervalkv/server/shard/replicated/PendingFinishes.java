@@ -18,10 +18,17 @@ final class PendingFinishes {
   private final ArrayPrefetcher prefetcher = new ArrayPrefetcher();
   private final List<@Nullable Encodable> votes = new ArrayList<>();
   private final int[] idOffsets = new int[MAX_COUNT];
-  private final BiConsumer<BinaryReader, @Nullable Encodable> completion;
+  private final Completion completion;
 
-  /** {@code completion} receives a reader at the id of each command, and the removed record. */
-  PendingFinishes(BiConsumer<BinaryReader, @Nullable Encodable> completion) {
+  interface Completion {
+    /**
+     * @param reader has no meaningful input, and saves an allocation
+     */
+    void completeFinish(
+        byte[] entry, int idOffset, @Nullable Encodable removedRecord, BinaryReader reader);
+  }
+
+  PendingFinishes(Completion completion) {
     this.completion = completion;
   }
 
@@ -42,8 +49,7 @@ final class PendingFinishes {
     }
     BinaryReader reader = new BinaryReader(entry);
     for (int index = 0; index < votes.size(); index++) {
-      reader.selectRange(entry, idOffsets[index], entry.length - idOffsets[index]);
-      completion.accept(reader, votes.get(index));
+      completion.completeFinish(entry, idOffsets[index], votes.get(index), reader);
     }
     votes.clear();
   }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.replicated;
 
+import io.intervalkv.storage.state.StoredRow;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.DeferredReads;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One command of a shard's log. A log entry is a sequence of commands. */
 public sealed interface ShardCommand extends Encodable {
+  int TAG_BYTES = 1;
+
   // The first byte of each command. These values are part of the durable format.
   int ACCEPT_TAG = 0;
   int REJECT_TAG = 1;
@@ -60,6 +63,30 @@ public sealed interface ShardCommand extends Encodable {
     static PendingWrite decode(BinaryReader reader) {
       return new PendingWrite(Key.decode(reader), reader.readLong(), reader.readNullableBytes());
     }
+
+    /** Receives the positions of a write in the array that holds its encoding. */
+    interface Visitor {
+      /**
+       * @param valueLength {@link StoredRow#ABSENT} for a delete
+       */
+      void visitWrite(int keyOffset, long previousVersion, int valueOffset, int valueLength);
+    }
+
+    /** Consumes a list of writes without copying them. */
+    static void visitList(BinaryReader reader, Visitor visitor) {
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        int keyOffset = reader.getPosition();
+        Key.skipEncoding(reader);
+        long previousVersion = reader.readLong();
+        int valueLength = reader.skipNullableBytes();
+        int valueOffset = reader.getPosition() - Math.max(valueLength, 0);
+        visitor.visitWrite(
+            keyOffset,
+            previousVersion,
+            valueOffset,
+            valueLength < 0 ? StoredRow.ABSENT : valueLength);
+      }
+    }
   }
 
   /** An add that takes effect if its transaction commits. */
@@ -77,7 +104,6 @@ public sealed interface ShardCommand extends Encodable {
 
   /**
    * Accepts an attempt. It holds all that a new leader needs to finish it without the client.
-   * {@code StoredVote.Slice} also depends on its encoding.
    *
    * @param heldReads the keys that are held as a reader and not written
    */
@@ -93,6 +119,11 @@ public sealed interface ShardCommand extends Encodable {
       List<PendingWrite> writes,
       List<PendingAdd> adds)
       implements ShardCommand {
+    /** A result of {@link #skipAfterVote}: the vote has neither a write nor an add. */
+    static final int NO_EFFECTS = -1;
+
+    private static final int EMPTY_LIST_BYTES = 1;
+
     public boolean modifiesNamespace(String namespace) {
       return getModifiedKeys().anyMatch(key -> key.getNamespace().equals(namespace));
     }
@@ -179,6 +210,39 @@ public sealed interface ShardCommand extends Encodable {
           reader.readList(PendingWrite::decode),
           reader.readList(PendingAdd::decode));
     }
+
+    /** Like {@link #decodeFields}, but consumes only the fields through the vote, and copies none. */
+    static Vote skipToVote(BinaryReader reader) {
+      reader.skipBytes(AttemptId.ENCODED_BYTES);
+      reader.readVarLong();
+      int decisionFunctionVersion = reader.readVarInt();
+      reader.skipIntArray();
+      var _ = DeferredReads.decode(reader, decisionFunctionVersion);
+      return Vote.decode(reader);
+    }
+
+    /**
+     * Follows {@link #skipToVote}, and consumes the remaining fields.
+     *
+     * @return the position for {@link #visitEffects}, or {@link #NO_EFFECTS}
+     */
+    static int skipAfterVote(BinaryReader reader) {
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        Key.skipEncoding(reader);
+      }
+      reader.readList(ScanRange::decode);
+      int effectsOffset = reader.getPosition();
+      var _ = visitEffects(reader, (_, _, _, _) -> {});
+      return reader.getPosition() - effectsOffset == 2 * EMPTY_LIST_BYTES
+          ? NO_EFFECTS
+          : effectsOffset;
+    }
+
+    /** Passes the writes to {@code visitor}, and returns the adds. */
+    static List<PendingAdd> visitEffects(BinaryReader reader, PendingWrite.Visitor visitor) {
+      PendingWrite.visitList(reader, visitor);
+      return reader.readList(PendingAdd::decode);
+    }
   }
 
   /** Rejects an attempt that has no record. */
@@ -192,13 +256,11 @@ public sealed interface ShardCommand extends Encodable {
   }
 
   /**
-   * Finishes an accepted attempt. {@code ShardStateMachine} also depends on its encoding.
+   * Finishes an accepted attempt.
    *
    * @param version the commit version, or {@link ShardState#ABORTED}
    */
   record Finish(AttemptId id, long version, boolean isFromResolver) implements ShardCommand {
-    static final int BYTES_AFTER_ID = Long.BYTES + 1;
-
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(FINISH_TAG);
@@ -209,6 +271,19 @@ public sealed interface ShardCommand extends Encodable {
 
     static Finish decodeFields(BinaryReader reader) {
       return new Finish(AttemptId.decode(reader), reader.readLong(), reader.readBoolean());
+    }
+
+    /** Consumes what {@link #decodeFields} would. The readers below take its start. */
+    static void skipFields(BinaryReader reader) {
+      reader.skipBytes(AttemptId.ENCODED_BYTES + Long.BYTES + 1);
+    }
+
+    static long readVersion(byte[] entry, int idOffset) {
+      return ByteBuffer.wrap(entry).getLong(idOffset + AttemptId.ENCODED_BYTES);
+    }
+
+    static boolean readIsFromResolver(byte[] entry, int idOffset) {
+      return entry[idOffset + AttemptId.ENCODED_BYTES + Long.BYTES] != 0;
     }
   }
 

@@ -42,47 +42,21 @@ sealed interface StoredVote extends Encodable {
    * A part of a log entry. Only a new leader needs most fields of a vote, so replicas do not decode
    * them.
    *
-   * @param writesOffset the position of the list of writes, which the list of adds follows
+   * @param effectsOffset the result of {@link Accept#skipAfterVote}
    */
   record Slice(
-      byte[] entry, int startOffset, int writesOffset, int endOffset, long lower, long upper)
+      byte[] entry, int startOffset, int effectsOffset, int endOffset, long lower, long upper)
       implements StoredVote {
-    private static final int EMPTY_LIST_BYTES = 1;
     private static final int MAX_PREFETCHED_BYTES = 1024;
 
-    /**
-     * Consumes the fields that follow the id of the command at {@code startOffset} of {@code
-     * entry}.
-     */
-    static Slice readAfterId(byte[] entry, int startOffset, BinaryReader reader) {
-      // The map's epoch, the decision function's version and the participants.
-      reader.readVarLong();
-      int decisionFunctionVersion = reader.readVarInt();
-      for (int count = reader.readVarInt(); count > 0; count--) {
-        reader.readVarInt();
-      }
-      var _ = DeferredReads.decode(reader, decisionFunctionVersion);
-      // The type, the interval and the preferred version of a Vote.
-      reader.skipBytes(1);
-      long lower = reader.readLong();
-      long encodedUpper = reader.readVarLong();
-      long upper = encodedUpper == 0 ? Vote.UNBOUNDED : encodedUpper;
-      reader.skipBytes(Long.BYTES);
-      for (int count = reader.readVarInt(); count > 0; count--) {
-        Key.skipEncoding(reader);
-      }
-      reader.readList(ScanRange::decode);
-      int writesOffset = reader.getPosition();
-      for (int count = reader.readVarInt(); count > 0; count--) {
-        Key.skipEncoding(reader);
-        reader.skipBytes(Long.BYTES);
-        reader.skipBytes(reader.readBoolean() ? reader.readVarInt() : 0);
-      }
-      for (int count = reader.readVarInt(); count > 0; count--) {
-        Key.skipEncoding(reader);
-        CounterAdd.decode(reader);
-      }
-      return new Slice(entry, startOffset, writesOffset, reader.getPosition(), lower, upper);
+    /** Consumes an {@link Accept} with its tag. {@code entry} is the input of {@code reader}. */
+    static Slice readCommand(byte[] entry, BinaryReader reader) {
+      int startOffset = reader.getPosition();
+      reader.skipBytes(ShardCommand.TAG_BYTES);
+      Vote vote = Accept.skipToVote(reader);
+      int effectsOffset = Accept.skipAfterVote(reader);
+      return new Slice(
+          entry, startOffset, effectsOffset, reader.getPosition(), vote.lower(), vote.upper());
     }
 
     /** Returns whether this vote keeps the bytes of other commands in memory. */
@@ -91,24 +65,24 @@ sealed interface StoredVote extends Encodable {
     }
 
     private boolean isReadOnly() {
-      return endOffset - writesOffset == 2 * EMPTY_LIST_BYTES;
+      return effectsOffset == Accept.NO_EFFECTS;
     }
 
     void prefetchWrites(ArrayPrefetcher prefetcher) {
       if (!isReadOnly()) {
         prefetcher.loadBytes(
-            entry, writesOffset, Math.min(endOffset, writesOffset + MAX_PREFETCHED_BYTES));
+            entry, effectsOffset, Math.min(endOffset, effectsOffset + MAX_PREFETCHED_BYTES));
       }
     }
 
     Slice copyBytes() {
       byte[] copy = Arrays.copyOfRange(entry, startOffset, endOffset);
-      return new Slice(copy, 0, writesOffset - startOffset, copy.length, lower, upper);
+      return readCommand(copy, new BinaryReader(copy));
     }
 
     @Override
     public AttemptId getId() {
-      return AttemptId.decode(createReader(startOffset + 1));
+      return AttemptId.decode(createReader(startOffset + ShardCommand.TAG_BYTES));
     }
 
     @Override
@@ -122,28 +96,17 @@ sealed interface StoredVote extends Encodable {
       if (isReadOnly()) {
         return List.of();
       }
-      reader.selectRange(entry, writesOffset, endOffset - writesOffset);
-      for (int count = reader.readVarInt(); count > 0; count--) {
-        int keyOffset = reader.getPosition();
-        Key.skipEncoding(reader);
-        long previousVersion = reader.readLong();
-        int valueLength = reader.readBoolean() ? reader.readVarInt() : StoredRow.ABSENT;
-        store.putEncodedRow(
-            entry, keyOffset, reader.getPosition(), valueLength, version, previousVersion);
-        if (listener != null) {
-          listener.handleRow(
-              Key.decode(createReader(keyOffset)),
-              previousVersion,
-              version,
-              entry,
-              reader.getPosition(),
-              valueLength);
-        }
-        reader.skipBytes(Math.max(valueLength, 0));
-      }
-      return reader.getRemainingBytes() == EMPTY_LIST_BYTES
-          ? List.of()
-          : reader.readList(PendingAdd::decode);
+      reader.selectRange(entry, effectsOffset, endOffset - effectsOffset);
+      return Accept.visitEffects(
+          reader,
+          (keyOffset, previousVersion, valueOffset, valueLength) -> {
+            store.putEncodedRow(
+                entry, keyOffset, valueOffset, valueLength, version, previousVersion);
+            if (listener != null) {
+              Key key = Key.decode(createReader(keyOffset));
+              listener.handleRow(key, previousVersion, version, entry, valueOffset, valueLength);
+            }
+          });
     }
 
     private BinaryReader createReader(int offset) {

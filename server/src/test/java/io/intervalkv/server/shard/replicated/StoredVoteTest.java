@@ -41,10 +41,9 @@ class StoredVoteTest {
       writer.writeByte(0);
       byte[] entry = writer.toByteArray();
       BinaryReader reader = new BinaryReader(entry);
-      reader.skipBytes(startOffset + 1);
-      AttemptId.decode(reader);
+      reader.skipBytes(startOffset);
 
-      StoredVote.Slice slice = StoredVote.Slice.readAfterId(entry, startOffset, reader);
+      StoredVote.Slice slice = StoredVote.Slice.readCommand(entry, reader);
 
       assertThat(reader.getRemainingBytes()).isOne();
       assertThat(slice.isPartOfEntry()).isTrue();
