@@ -49,5 +49,8 @@ Before building it, a patched client computed for each commit of the old protoco
 More than 1% of second rounds put the p99 into them. So `DeferralPolicy` defers only while the session's shortest rounds take at most 10 ms, and not for a write after an unclaimed read.
 It follows the shortest rounds and not the mean, because a backlog would otherwise make commits more expensive.
 
+A transfer of leadership ended the owner's exemption, so each commit in flight took a second round, and `TransferLoadTest` exceeded its 10 ms. The old leader now
+sends with each owner the read version that binds it. That is as safe as the other inherited read versions: it has stopped serving, and the successor has not begun.
+
 Some second rounds came from the 4,096 slots in which all keys shared their read versions: at 40,000 reads a second and shard, another key raises a slot within 8 ms with a probability of 8%.
 `ReadVersionTable` has the same size, and keeps the 3,072 highest read versions apart.

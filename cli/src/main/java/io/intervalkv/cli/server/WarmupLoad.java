@@ -1,15 +1,15 @@
 package io.intervalkv.cli.server;
 
-import io.intervalkv.client.TransactionOptions;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.Key;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;

@@ -10,7 +10,7 @@ import io.intervalkv.protocol.message.IntentClaim;
 import java.util.List;
 
 /**
- * What a leader has only in memory, for its successor. Only {@code readVersions} affects safety.
+ * What a leader has only in memory, for its successor. Only its read versions affect safety.
  * Without this state, a leader starts every read version at the shard's max version.
  *
  * @param meanUndecidedNanos the mean time from a vote to its decision
@@ -38,21 +38,28 @@ public record LeaderState(
     }
   }
 
-  /** The keys and ranges whose intents the owner of {@code claim} has. */
-  public record Intents(IntentClaim claim, List<Key> keys, List<ScanRange> ranges)
+  /**
+   * The keys and ranges whose intents the owner of {@code claim} has.
+   *
+   * @param foreignReadVersion covers the promises for {@code keys} that bind the owner
+   */
+  public record Intents(
+      IntentClaim claim, List<Key> keys, List<ScanRange> ranges, long foreignReadVersion)
       implements Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       claim.encode(writer);
       writer.writeList(keys);
       writer.writeList(ranges);
+      writer.writeVarLong(foreignReadVersion);
     }
 
     static Intents decode(BinaryReader reader) {
       return new Intents(
           IntentClaim.decode(reader),
           reader.readList(Key::decode),
-          reader.readList(ScanRange::decode));
+          reader.readList(ScanRange::decode),
+          reader.readVarLong());
     }
   }
 

@@ -102,7 +102,7 @@ class PeerFrameTest {
                 new ReadVersions(new long[] {9, 8, 8, 1L << 50}, new long[] {0, 3, 0}, 2),
                 11,
                 List.of(new LeaderState.VoteTimeouts(new AttemptId(1, 2, 3), 12, 13)),
-                List.of(new LeaderState.Intents(claim, List.of(key), List.of())),
+                List.of(new LeaderState.Intents(claim, List.of(key), List.of(), 7)),
                 List.of(new LeaderState.Queue(key, 14, 15, List.of(claim))))));
     return frames;
   }

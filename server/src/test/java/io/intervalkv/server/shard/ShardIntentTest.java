@@ -146,6 +146,24 @@ class ShardIntentTest {
     assertThat(prepareUpdate(owner).lower()).isEqualTo(earlierPromise + 1).isLessThan(ownPromise);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exemptsOnlyTheOwnerFromOnlyItsOwnPromiseAfterATransfer(boolean isOwnerWriting) {
+    IntentClaim older = createClaim();
+    IntentClaim owner = createClaim();
+    shard.readForUpdate(owner, key);
+    shard.advanceMillis(1);
+    long foreignPromise = shard.readLatest(key).getResult().validThrough();
+    shard.advanceMillis(1);
+    long ownPromise = shard.readForUpdate(owner, key).getResult().validThrough();
+
+    shard.transferLeadership();
+
+    assertThat(ownPromise).isGreaterThan(foreignPromise);
+    assertThat(prepareUpdate(isOwnerWriting ? owner : older).lower())
+        .isEqualTo((isOwnerWriting ? foreignPromise : ownPromise) + 1);
+  }
+
   @Test
   void ordersOwnerAfterReadDuringItsIntent() {
     IntentClaim owner = createClaim();

@@ -169,6 +169,15 @@ public final class KeyState extends CachedRow {
     return version;
   }
 
+  long getForeignReadVersion() {
+    return foreignReadVersion;
+  }
+
+  /** Exempts the intent's owner from the previous leader's promises above {@code version}. */
+  void inheritForeignReadVersion(long version) {
+    foreignReadVersion = version;
+  }
+
   public @Nullable IntentLease getIntentLease() {
     return intentLease;
   }

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,28 @@ public final class KeyTable {
   /** Replaces the initial read version with the previous leader's {@link #copyReadVersions}. */
   public void setReadVersions(long[] versions) {
     readVersions.setInheritedVersions(versions);
+  }
+
+  /** Returns a version that covers the promises which bind the owner of {@code claimedKeys}. */
+  public long computeForeignReadVersion(List<Key> claimedKeys) {
+    return claimedKeys.stream()
+        .mapToLong(key -> Objects.requireNonNull(states.getValue(key)).getForeignReadVersion())
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Takes over the previous leader's {@link #computeForeignReadVersion}, for the keys whose intents
+   * {@code ownerId} has acquired again. Must precede the first read or decision of this term.
+   */
+  public void inheritForeignReadVersion(List<Key> claimedKeys, long ownerId, long version) {
+    for (Key key : claimedKeys) {
+      KeyState state = states.getValue(key);
+      IntentLease lease = state == null ? null : state.getIntentLease();
+      if (state != null && lease != null && lease.getOwnerId() == ownerId) {
+        state.inheritForeignReadVersion(version);
+      }
+    }
   }
 
   /**

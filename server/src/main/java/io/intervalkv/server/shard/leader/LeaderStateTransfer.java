@@ -66,13 +66,13 @@ final class LeaderStateTransfer {
             keys.copyReadVersions(), ranges.copyReadVersions(), bounds.getShardReadVersion()),
         roundTrip.getMeanUndecidedNanos(),
         recovery.listVoteTimeouts(),
-        limitSize(intents.listLiveOwners().stream().map(LeaderStateTransfer::exportOwner)),
+        limitSize(intents.listLiveOwners().stream().map(this::exportOwner)),
         limitSize(
             intents.getQueues().entrySet().stream()
                 .map(entry -> exportQueue(entry.getKey(), entry.getValue()))));
   }
 
-  private static LeaderState.Intents exportOwner(IntentOwner owner) {
+  private LeaderState.Intents exportOwner(IntentOwner owner) {
     List<Key> claimedKeys = owner.listClaimedKeys();
     return new LeaderState.Intents(
         new IntentClaim(
@@ -85,7 +85,8 @@ final class LeaderStateTransfer {
             0,
             owner.isTentative() || owner.isRenewed ? claimedKeys.size() : 0),
         claimedKeys,
-        owner.ranges);
+        owner.ranges,
+        keys.computeForeignReadVersion(claimedKeys));
   }
 
   private static LeaderState.Queue exportQueue(Key key, IntentQueue queue) {
@@ -129,14 +130,13 @@ final class LeaderStateTransfer {
     bounds.raiseShardReadVersion(versions.shardVersion());
   }
 
-  /**
-   * An owner acquires its intents like a new one, so the promises of the previous leader bind it
-   * too.
-   */
+  /** Must precede the first request. An owner stays exempt from the promises to its own reads. */
   void importIntents(LeaderState state) {
     roundTrip.setMeanUndecidedNanos(state.meanUndecidedNanos());
     for (LeaderState.Intents owned : state.intents()) {
       intents.startRead(createRead(owned.keys(), owned.claim()), owned.claim(), NO_RESPONDER);
+      keys.inheritForeignReadVersion(
+          owned.keys(), owned.claim().ownerId(), owned.foreignReadVersion());
       owned.ranges().forEach(range -> intents.claimRange(range, owned.claim(), NO_RESPONDER));
     }
     for (LeaderState.Queue queue : state.queues()) {

@@ -5,7 +5,6 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.storage.state.ArrayPrefetcher;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

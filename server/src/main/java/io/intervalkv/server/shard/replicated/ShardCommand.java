@@ -1,6 +1,5 @@
 package io.intervalkv.server.shard.replicated;
 
-import io.intervalkv.storage.state.StoredRow;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.DeferredReads;
@@ -12,6 +11,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.RestoreRecord;
+import io.intervalkv.storage.state.StoredRow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -211,7 +211,9 @@ public sealed interface ShardCommand extends Encodable {
           reader.readList(PendingAdd::decode));
     }
 
-    /** Like {@link #decodeFields}, but consumes only the fields through the vote, and copies none. */
+    /**
+     * Like {@link #decodeFields}, but consumes only the fields through the vote, and copies none.
+     */
     static Vote skipToVote(BinaryReader reader) {
       reader.skipBytes(AttemptId.ENCODED_BYTES);
       reader.readVarLong();

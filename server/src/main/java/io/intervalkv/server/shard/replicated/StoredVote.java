@@ -1,11 +1,8 @@
 package io.intervalkv.server.shard.replicated;
 
 import io.intervalkv.protocol.AttemptId;
-import io.intervalkv.protocol.CounterAdd;
-import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Vote;
-import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -14,7 +11,6 @@ import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
 import io.intervalkv.storage.state.ArrayPrefetcher;
 import io.intervalkv.storage.state.ShardState;
-import io.intervalkv.storage.state.StoredRow;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
