@@ -23,7 +23,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Failure detection and slow leaders](failure-detection.md)
 - [The gain of each failover rule](failover-rules.md)
 - [Cheap transfers, and leaders that follow health](leadership-by-health.md)
-- [Leaders on one node could not serve a burst](gathered-leaders-overload.md)
+- [Gathered leaders that spread under overload](gathered-leaders-overload.md)
 - [Restarting nodes within the latency limits](rolling-restart.md)
 - [Background traffic](background-traffic.md)
 - [No forced reconfiguration of a shard that lost its majority](lost-majority.md)

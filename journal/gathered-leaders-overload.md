@@ -1,4 +1,6 @@
-# Leaders on one node could not serve a burst
+# Gathered leaders that spread under overload
+
+## The first gathering could not serve a burst
 
 **Found by** a review of the fault tests, in the simulator.
 
@@ -15,3 +17,59 @@ The scripted tests use the production settings, and the overload tests start aft
 **Cost.** A commit waits for more nodes, so its tail is longer where all hosts have short stalls. On 30 servers, the commit p99 was 41 ms with gathered leaders
 and 83.5 ms with `5712d50`, which has preferred leaders only. The present policy was not measured there. In the simulator, with CPU steal on one node at a time, its p90 is 15 ms against 23 ms with preferred leaders.
 Pings lose two fields. If two of three nodes are unhealthy, the third still leads all shards, also under overload.
+
+## The second gathering
+
+**Problem.** By the design documents' probe, leaders on all of 90 servers have a commit p99 of 88 ms on busy hosts, and leaders on the best of each three 40 ms. The product was at the first figure.
+The first gathering had projected a loop's busy time, which batching makes useless: in the simulator a loop was 90 to 96% busy at both 1,400 and 2,200 transactions a second.
+
+**Design.** A group tries to gather, and spreads when that fails, with a backoff of 5 to 160 s. Three selections with different filters became one lexicographic comparison.
+The first difference is the logged reason and sets the urgency. A leader with a blocked port now also yields to a node that avoids leadership.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Agreement within a group | None. The healthy node with the largest share attracts the rest, and ties go by node id | A tie by delay alone, on which the three nodes disagree. With a tie by preferred leader, two equally healthy followers split a group for 1 s |
+| When to gather | After a process has served 100,000 reads and prepares as a leader | At once (reasoned): two of three processes would first run a leader's code with the whole group's load |
+| A restarted node | It leads one shard until it is warm, and starts in one of 31 time slots | Its whole share at once (reasoned): a returning zone would double every client's packets |
+| Noticing stalls | The probe sleeps continuously, and its mean covers 1 s. Leaders compare 20 times a second | One sample per tick, which misses a stall that also stops the tick, and one decision a second |
+| The transfer under overload | Without preparation, and with the source's vote | After the target's answer, which waits in the saturated queue |
+| A session's routes | One redirect moves all shards of a gathered group, and an endpoint's silence counts for all of its shards | A flag in each reply, or copies to all replicas (both reasoned). At 75 transactions a second, a session touches a shard twice a second, so each transfer cost 2,000 sessions 10 redirects each |
+
+In the simulator, the change of the routes by itself shortened the slowest transaction behind a slow link to 133 to 170 ms with spread leaders (4 seeds); the test's limit is 250 ms.
+A leader leaves a host that stalls 20% of the time after 240 to 820 ms (6 seeds).
+A load step to 2.2 times one node's capacity starts the spread within 150 ms, refuses nothing, and delays a transaction by 145 to 229 ms (4 seeds).
+With a step to 9 times that capacity, followers deposed the leader before it had spread in most of 8 seeds, and the goodput of 3 s was 74 to 97% of that with spread leaders.
+
+### Probation excluded the only healthy node
+
+On one machine, a stalling leader stayed for 9 s, while one follower had stalled just before and the other was healthy. Stalls of 30 ms had counted as failures, and each
+transfer to a node doubles its next probation. A probation now needs a peak that would depose a leader, and a clearly slower leader ignores the doubling.
+
+### On 90 servers, the first version made things worse
+
+At 150,000/s with the customer's profile: commit p50 66 and p99 377 ms, with a floor of 14 and 54. 55 to 80 nodes led, and 22 leaderships moved per second.
+Saturation then meant any growing queue, or a loop over 50 to 85% busy. It caused 474 moves of a node's shards in 180 s, at a median of 2.5 of 4 busy cores and 0.12 stolen ones.
+Spread leaders raised a client machine from 16,000 packets a second (the probe) to 33,000, which slowed the network, which looked like more saturation.
+
+**The question for 9 servers and 24 clients,** which give a leader the same load at 15,000/s: does a group stay gathered if only a loop's CPU or congested links count as saturation, and what does a leader's own load do to its health?
+One run of 45 s each, on the same machines:
+
+| Health | Moves of a whole group for health | Seconds with exactly 3 leading nodes | Commit p50 / p99, ms | Failures |
+|---|---|---|---|---|
+| As measured, margin 1 ms + 40% | 7 | 39 | 21 / 74 | 1.2% |
+| Without the first 2 ms of a wake-up, and less 30 µs per percent of utilization | 0 | 36 | 22 / 81 | 0.007% |
+
+**Wrong guess: leading hardly changes a node's health.** Without any steal, a leader had a wake-up delay of 550 to 650 µs against 150 µs as a follower, 0.3 ms more for its syncs and 0.7 ms more round trip.
+Its idle follower therefore always looked healthier, and a group changed its leader every 4 to 25 s. A separate probe in the second run showed which delays to ignore (mean in µs, samples of 5 s):
+
+| Node | All delays | Beyond 1 ms | Beyond 2 ms |
+|---|---|---|---|
+| Leader, under 0.2 stolen cores | 187 to 516 | 3 to 163 | 0 to 94 |
+| Follower, under 0.05 stolen cores | 137 to 188 | 0 to 6 | 0 to 3 |
+| Follower, 0.6 to 0.7 stolen cores | 466 to 537 | 96 to 129 | 24 to 55 |
+
+The product ignores 1 ms, which keeps more of the steal, and subtracts 25 µs per percent. **These final values were not run on those machines.**
+
+The p99 did not improve. One leader was the slowest participant of 81% of the median commits; with 3 leading nodes a proxy hardly paces, so a leader handled 28,000 to 35,000 packets a second.
+In each run, one takeover by a node that had led little cost a second with a p99 of 240 to 340 ms, and elections. Its compiler is the suspect, which was not traced.
+In the second run that takeover followed a loop delay just over 12 ms on a loaded leader, so the round trip that deposes a leader now grows with its utilization.

@@ -10,6 +10,6 @@
 The goodput was then missed in 1 of 48 runs, whose transfer had been decided from a view that was older than the saturation.
 So a leader also checks the latest ping of its successor until the transfer begins. None of 32 runs then gave the node a second leadership.
 
-**Tests.** `OverloadTest.refusesOnlyExcessOfOneSaturatedEndpoint`, `LeaderSelectionTest.skipsOverloadedNodeUnlessItIsPreferredOrTheOnlyOneToLead`. The former fails without the check of the latest ping, and the latter without the flag.
+**Tests.** `OverloadTest.refusesOnlyExcessOfOneSaturatedEndpoint`, `LeaderSelectionTest.skipsSaturatedNodeUnlessItIsPreferredOrTheOnlyOneToLead`. The former fails without the check of the latest ping, and the latter without the flag.
 
 **Cost.** A ping has one more byte. While all nodes are overloaded, an unhealthy preferred leader keeps its shards unless it is slow enough for an immediate transfer.

@@ -21,6 +21,9 @@ class TransferLoadTest {
   private static final int SHARD_COUNT = 12;
   private static final Duration PERIOD = Duration.ofMillis(600);
 
+  /** Two round trips, a sync, and the wait for a replication round. */
+  private static final long ROUND_MICROS = 6000;
+
   enum Fault {
     SOURCE_POWER_LOSS,
     TARGET_POWER_LOSS,
@@ -41,18 +44,29 @@ class TransferLoadTest {
     checkTransfer(seed);
   }
 
-  /** Outliers alone make the maxima of two runs differ by over 10 ms. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void addsUnderTenMillisecondsWithoutAbortOrRefusal(int seed) {
-    startLoadWithoutOutliers(seed);
+    checkAddedLatency(seed, /* isEachKeyUpdated= */ true, 10_000);
+  }
+
+  /** A delayed vote can exceed the validity of a read, whose shard must then vote too. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void addsAtMostOneMoreRoundIfShardIsOnlyRead(int seed) {
+    checkAddedLatency(seed, /* isEachKeyUpdated= */ false, 10_000 + ROUND_MICROS);
+  }
+
+  /** Outliers alone make the maxima of two runs differ by over 10 ms. */
+  private void checkAddedLatency(int seed, boolean isEachKeyUpdated, long maxAddedMicros) {
+    startLoadWithoutOutliers(seed, isEachKeyUpdated);
     long controlMicros = Collections.max(load.measurePeriod(PERIOD).latenciesMicros);
     long controlRefusalCount = cluster.getServerEventCount("keys_overloaded");
-    startLoadWithoutOutliers(seed);
+    startLoadWithoutOutliers(seed, isEachKeyUpdated);
 
     ReservationLoad.Results results = checkTransfer(seed);
 
-    assertThat(Collections.max(results.latenciesMicros)).isLessThan(controlMicros + 10_000);
+    assertThat(Collections.max(results.latenciesMicros)).isLessThan(controlMicros + maxAddedMicros);
     assertThat(cluster.getServerEventCount("keys_overloaded"))
         .isLessThanOrEqualTo(controlRefusalCount);
   }
@@ -134,8 +148,11 @@ class TransferLoadTest {
     assertThat(load.measurePeriod(PERIOD.multipliedBy(6)).computeLatencyMillis(1)).isLessThan(25);
   }
 
-  private void startLoadWithoutOutliers(int seed) {
+  private void startLoadWithoutOutliers(int seed, boolean isEachKeyUpdated) {
     startLoad(seed);
+    if (isEachKeyUpdated) {
+      load.updateEachKey();
+    }
     cluster.getScheduler().disableLatencyOutliers();
     load.measurePeriod(PERIOD);
   }

@@ -55,8 +55,7 @@ final class SchedulingSampler {
 
   private void recordDelay(long measuredNanos) {
     long delayNanos = Math.clamp(measuredNanos - IGNORED_DELAY_NANOS, 0, MAX_DELAY_NANOS);
-    // A delay of several sleeps also stands for the shorter ones that further probes would have
-    // had.
+    // A long delay also stands for the shorter ones that probes during it would have had.
     double durationNanos = Math.max(sleepNanos, delayNanos);
     double sampleNanos = Math.min((double) delayNanos, (delayNanos + sleepNanos) / 2.0);
     double recentNanos = recentMeanNanos;

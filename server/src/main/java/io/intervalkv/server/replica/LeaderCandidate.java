@@ -4,6 +4,7 @@ import io.intervalkv.server.peer.NodeHealth;
 import java.util.Arrays;
 
 /** One replica in a {@link LeaderSelection}, with a penalty for each {@link LeaderCriterion}. */
+@SuppressWarnings("EnumOrdinal") // The order of the criteria is the order of the comparison.
 final class LeaderCandidate {
   private static final LeaderCriterion[] CRITERIA = LeaderCriterion.values();
 

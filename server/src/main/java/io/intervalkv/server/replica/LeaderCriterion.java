@@ -20,7 +20,7 @@ enum LeaderCriterion {
   RANK(TransferMode.PLANNED, "this node drains or avoids leadership"),
   /** The loop is not several times slower than another one. */
   LOW_DELAY(TransferMode.IMMEDIATE, "this loop delays its requests"),
-  /** A new leader would neither restart the copy of a replica nor wait for slow syncs. */
+  /** The replica leads, or no replica moves and no slow sync would prolong the transfer. */
   CHEAP_TRANSFER,
   /** The node is not saturated, or the shard belongs to its share. */
   HEADROOM(TransferMode.PLANNED, "this node is saturated"),

@@ -75,9 +75,7 @@ final class SuccessorSearch {
   /** Returns null if this replica, which must be the leader, is the best one. */
   LeaderSelection.@Nullable Successor findSuccessor(Situation situation, long nowNanos) {
     List<FollowerStatus> followers = new ArrayList<>();
-    boolean isSendingSnapshot = false;
     for (FollowerStatus follower : raft.getFollowerStatuses()) {
-      isSendingSnapshot |= follower.isSnapshotPending() && follower.isResponsive();
       if (isPossibleSuccessor(follower, situation)) {
         followers.add(follower);
       }
@@ -85,11 +83,11 @@ final class SuccessorSearch {
     Collections.rotate(followers, -situation.successionOffset);
 
     ShardInfo shard = situation.shard;
-    // A new leader would start the copy of a replica again.
+    // A successor may not reach the target of a move.
     boolean isTransferExpensive =
         shard.move() != null
             || (LeaderSelection.isFollowingHealth(environment.getClusterMap(), shard)
-                && (isSendingSnapshot || loopHealth.getMeanStorageNanos() > maxStorageDelayNanos));
+                && loopHealth.getMeanStorageNanos() > maxStorageDelayNanos);
     List<LeaderCandidate> candidates = new ArrayList<>();
     candidates.add(describeLeader(situation, followers));
     for (int index = 0; index < followers.size(); index++) {
