@@ -66,6 +66,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [800 blocking sessions never recovered from a burst](burst-of-blocking-sessions.md)
 - [The cost of an almost idle blocking session](blocking-sessions.md)
 - [Two threads in one session, and a stack overflow inside the client](client-thread-confinement.md)
+- [The client's packages](client-packages.md)
 - [Only the future of a call can roll it back](composed-stage-timeouts.md)
 - [One socket per pair of processes, and the proxy](multiplexing.md)
 - [Budgets for connections and shards](connection-budgets.md)

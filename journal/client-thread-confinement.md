@@ -40,3 +40,9 @@ With both, 50 of 50 runs passed, and one more without the JIT compiler. An overf
 **Cost.** One task per call on the loop, and one wake-up per second in an idle session. `join` of a cached read on the loop now throws, like that of any other read.
 
 **Test.** `AsynchronousLoopTest`.
+
+## Callers run the loop again
+
+[Blocking callers](blocking-sessions.md#the-caller-runs-the-loop) now run whole iterations, which reopens the second row of the first table. Three things differ from the removed inline path.
+A role is released by one store in a `finally`, which cannot overflow. A caller first probes about 16 KiB of its stack, for 1% of the profile, and leaves the loop to the background thread if that
+fails. Any error in an iteration still closes the session. The session's tasks are in a lock-free queue, and every wait ends within 1 s, which replaces the timer above.

@@ -95,6 +95,10 @@ Each socket of the proxy began its own pass of up to 3 ms. A phase needs its las
 same multiples of its length, which makes that 1/2. The pass could therefore grow to 4 ms: 30 leading nodes get 7,500 writes a second instead of 10,000, for 2 ms of waiting instead
 of 2.6. The design documents show a machine's latency rising above 17,000 packets a second. The timer used to write before the input of its own iteration was forwarded.
 
+That limit of 4 ms was a wrong guess, because it assumed 30 leading nodes. In a run on 90 servers, 55 to 80 nodes led, and a client machine handled 30,000 to 42,000 packets a second. The slow network then
+caused leader searches, which added packets. A pass now lasts 134 µs for each node that recent passes have written (`PassClock`), and a session searches only after three mean latencies.
+Only a unit test checks the resulting write rate.
+
 A frame went into a buffer of its connection, and from there into the socket's. With one frame per connection and iteration, the proxy's profile had 9% in flushing connections and 6% in
 queueing. Small frames are now encoded into one buffer per socket and loop (`ChunkBatch`), and received frames are decoded without a copy. The kernel's share of the proxy's profile rose
 from 58 to 62%; the times of those two runs are not comparable.
@@ -103,5 +107,13 @@ Rejected on paper: a proxy that routes for its sessions over shared streams. It 
 
 ## Slow links
 
-A request on a slow link was repeated on its connection, searched for on other replicas, and lost its reply when the connection was replaced after 5 s of silence. The progress of a
-large frame now counts as a sign of life. Bytes in the kernel's buffers or in a proxy show no progress, so a replaced connection also stays open until its requests expire.
+A request on a slow link was repeated on its connection, searched for on other replicas, and lost its reply when the connection was replaced after 5 s of silence. A replaced connection now
+stays open until its requests expire, and the progress of a large frame counts as a sign of life.
+
+The first version took the sender's own writes as progress. It passed the scripted test, and failed on a real link of 4 Mbit/s: the kernel or the proxy accepts megabytes at once, and the
+search sent the whole request to both followers. Now the receiver confirms parts with empty grants of credit, the proxy passes those on, and a search uses no large request.
+
+| One put of 4 MB at 4 Mbit/s, direct and through a proxy | Result | Bytes sent |
+|---|---|---|
+| First version, 4 runs | Unknown after 28 s | 15 to 28 MB |
+| With confirmations, 2 runs | Committed after 8.5 and 8.6 s | 4.1 MB |

@@ -70,5 +70,18 @@ every row. It now visits the newest entry of each key, and seeks once in the his
 ## A transaction that pops a queue
 
 Each scan requested its limit plus the transaction's deletes from the start of the range, so 500 pops of rows of 1 KB read 129 MB (a figure of the reproduction). A scan now starts
-after the rows that an earlier scan of the attempt has returned and that the attempt has overwritten since. That scan still validates the skipped part, so no phantom is missed.
+after the rows that an earlier scan of the attempt has returned and that the attempt has overwritten since. That scan still validates the skipped part, so no phantom is missed. The 500 pops now read 0.5 MB.
 Sending the deleted keys to the shard would also cover deletes that no scan has returned, but the requests would then grow quadratically.
+
+## Several consumers of one queue
+
+All consumers scanned the same first row, and all but one aborted. A range intent is shared, and an intent on the row comes too late, because the scan is stale once it is granted.
+A queue for range intents in the leader would be a second queueing mechanism. Instead, a session remembers a range in which a kind of transaction lost a conflict on a row that it was to write
+(`ContendedRanges`). Those attempts first queue for the ordinary intent of the range's first possible key. That costs one round trip, and only after a conflict.
+
+| 500 rows, 10 simulated consumers (`QueueConsumerTest`) | Attempts |
+|---|---|
+| Before, with and without a read for update | 3,705 and 3,926 |
+| After | Under 625 each |
+
+On real nodes of a busy machine, in one run, 1, 10 and 100 consumers committed 103, 140 and 120 times a second, at 1.0 attempts per commit. One partition's head stays serial.

@@ -1,0 +1,23 @@
+# The client's packages
+
+## Problem
+
+`client.internal` was one package of 76 classes, 28 of them in one cycle (figures of the design review). `Session` created and returned every shared object, so everything depended on everything.
+The steps of a commit were spread over `Attempt` and `AttemptCommit`, in no order.
+
+## Decision
+
+Nine packages in a fixed order, which `ArchitectureTest` checks. Three changes removed the cycles between them:
+
+| Cycle | Change |
+|---|---|
+| `Session` held the retry budgets, fences and hot keys | They moved up, to `TransactionServices` and `ContentionHistory` |
+| The commit classes used `Attempt`, which started them | `AttemptState` holds what reads and the commit share, and `AttemptCommit` has all steps |
+| `ClientFuture` took a `Session` | The session creates its futures |
+
+`Session` extends `SessionLoop`. Composition would have changed several hundred call sites for no gain in the direction of dependencies.
+
+## Cost
+
+Classes of different packages need public members, and imports. The move added about 280 lines, and a helper for single requests removed 89. The aim of 2,000 lines below the 13,222 of
+`678d0f45` was missed: the client had 12,973 after the move. Its imports alone are over 1,000 lines, and the rest that could go implements documented behavior, such as the watchdog.
