@@ -12,8 +12,11 @@ public final class EffectiveRoundTrip {
   /** Replication, the reply and the decision, and the wait for the slowest participant. */
   private static final int UNDECIDED_ROUND_TRIP_COUNT = 3;
 
-  /** Bounds the effect of dead clients and failovers. */
-  private static final long MAX_SAMPLE_MICROS = TimeUnit.MILLISECONDS.toMicros(50);
+  // A sample is bounded by a multiple of the mean, so that the mean follows a slow cluster, but
+  // hardly a dead client or a failover.
+  private static final int SAMPLE_BOUND_FACTOR = 3;
+  private static final long MIN_SAMPLE_BOUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_SAMPLE_BOUND_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final int SMOOTHING_DIVISOR = 64;
 
@@ -26,8 +29,8 @@ public final class EffectiveRoundTrip {
 
   /** Records the time from a vote to its decision. */
   public void recordUndecidedMicros(long undecidedMicros) {
-    long sampleNanos =
-        TimeUnit.MICROSECONDS.toNanos(Math.clamp(undecidedMicros, 0, MAX_SAMPLE_MICROS));
+    long boundNanos = Math.clamp(SAMPLE_BOUND_FACTOR * meanUndecidedNanos, MIN_SAMPLE_BOUND_NANOS, MAX_SAMPLE_BOUND_NANOS);
+    long sampleNanos = Math.clamp(TimeUnit.MICROSECONDS.toNanos(undecidedMicros), 0, boundNanos);
     meanUndecidedNanos += (sampleNanos - meanUndecidedNanos) / SMOOTHING_DIVISOR;
   }
 
