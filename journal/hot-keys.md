@@ -361,3 +361,32 @@ of pacing did not lengthen commits, so it could not measure a gain.
 
 A turn takes 11 to 12 ms against the minimum of 9.1 ms; the rest is waits for a second hot key. A shorter handover needs
 the next owner to read an undecided value, which the guarantee of consistent reads forbids.
+
+## The hottest keys at the customer's peak
+
+A temporary driver ran in the simulator the requests of 150,000/s on 60 million keys that touch the 40 hottest keys, with plain reads, for one
+period of the hot set. Clients stalled for 20% of the time. The hottest key is offered 70 writes/s. Shares are of all requests, one run each:
+
+| Commit p50, ms | Commits/s of the hottest key | Above 162 ms, % | Failed, % |
+|---:|---:|---:|---:|
+| 12 | 50 | 0.09 | 0 |
+| 22 | 26 | 0.30 | 0.022 |
+| 22, with hints | 26 | 0.26 | 0.022 |
+| 36 | 15 | 0.52 | 0.081 |
+
+A turn takes about 1.7 commit medians, so from about 20 ms the ten hottest keys queue for seconds. Refusing their writers sooner would
+turn those 0.3% into failures, whose limit is 0.1%, while the wait fits into the slowest 1%. So the queues stay.
+
+## Round trips of 4 and 10 ms on one machine
+
+One run each on 16 cores of a busy machine. The benchmark's link proxy adds 1.5 to 2 ms to each round trip.
+
+| Load | Result |
+|---|---|
+| `--rate 6000 --keys 2400000 --skew 0.99 --round-trip-ms 4 --max-key-write-rate 40` | Commit p50 16 ms. Requests that avoid the 24 overloaded keys: **end-to-end p99 126 ms**, 0.85% aborts, no failure. The hottest key commits **27/s**, against a target of 40 |
+| `--rate 15000 --skew 0 --round-trip-ms 10` | Commit p50 30 ms, of which 25 are two round trips. **Commit p99 67 ms, end to end 198**; 0.03% aborts, no failure, no election |
+
+In the first, 5,128 attempts ended with `DISJOINT_INTERVALS`, nearly all on overloaded keys, where each can waste a turn. Their cause was not traced.
+In the second, the slowest 1% waited longer in the client and on the links; key waits were 4% of their time.
+
+With one session and one loop per node, the second load collapsed near 9,000/s. The probable cause is that a connection sends at most 256 KiB of requests per round trip.

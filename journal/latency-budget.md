@@ -40,3 +40,21 @@ The metrics have only two such buckets, divided at the latency limits, which kee
 The first status request deoptimized the request path of the nodes, and the recorder's first branch into the measured period deoptimized the
 clients (from the design documents: that second was the worst in 5 of 6 short runs). The status is now polled during the warm-up too. The recorder
 has no such branch: it records the warm-up in windows of its own, and discards them.
+
+## Cost
+
+One sample in 32 is below the noise of a run, so a patched client sampled every transaction or none. The runs alternated on one cluster,
+at 5,000/s on 8 cores of a busy machine, in µs of CPU per commit:
+
+| Sampled | Servers | Clients |
+|---|---|---|
+| None | 361, 408, 423 | 170, 239, 202 |
+| All | 392, 403, 422 | 216, 215, 231 |
+
+The means differ by 8 and 17 µs, and the worst pair by 31 and 46. A 32nd of the worst pair is 0.3% and 0.8%. That is an estimate:
+code that runs rarely also runs colder.
+
+## Lost traces
+
+The first version sent a trace at once, while its frame could still wait for the connection's credit. A node keeps 64 traces per
+connection, so on a saturated one, 98% of the median commit was `untraced`. A trace now waits in the queue with its frame.

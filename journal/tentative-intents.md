@@ -60,7 +60,7 @@ Real processes agree. On an 8-core virtual machine that lost 16 to 20 core-secon
 The session enables the claims for a body that has had a conflict in the last minute, and only for its read calls of which a third of
 the keys were written. Other transactions behave as before. The shard needs no list of contended keys, because a free intent delays nobody.
 
-A leader that limits admission gets no tentative claims. At three times the peak rate with timeouts of 150 ms, ten seeds had a goodput of 1,409 to 1,682/s without any such claims,
+At first, a leader that limited admission got no tentative claims. At three times the peak rate with timeouts of 150 ms, ten seeds had a goodput of 1,409 to 1,682/s without any such claims,
 704 to 1,685 with them, and 1,385 to 1,718 with this exception. After throttling began later (`ff5e479b`), the mean was 1,355 without claims and 1,261 with them, even when
 they paused for 1 s after each sign of overload. So a transaction whose timeout is below 300 ms, twice the longest tentative wait, makes none.
 
@@ -102,3 +102,59 @@ sort out the transactions that need two overloaded keys.
 | 30 times, and queue again if the delay has doubled after 250 ms | 36 |
 
 The fourth lets a transaction starve, and the fifth adds a mechanism. **None reaches the target of 40** at a commit p50 of 12 ms.
+
+## Slow clients
+
+On 90 servers, plain reads had 8.6% conflict aborts and hinted ones 0.3% (from the design documents). One machine whose clients had half of the CPU that they needed
+showed 15% against 2.5%. The first guess was that a session with 75 transactions a second learns too slowly. It does not: it needs one conflict a minute. The causes were:
+
+1. Any admission threshold switched the claims off, and a slow proxy raises one. So they ended exactly when transactions were longest.
+2. A claim waited for half of a lease that the leader sized by its own mean latency. A slow holder outlasts that.
+3. The lease itself expired under a client that is slower than the others, also with hints.
+4. The leader's latency estimate ignored samples above 50 ms, so on a slower cluster a prepare timed out behind a healthy holder.
+
+The driver ran 600/s with the customer's conflict rate and no hot key, one seed. Clients had 8 ms more delay, and paused for half of the time, for a commit p50 of 34 ms.
+*Dense* is ten times that contention at a commit p50 of 13 ms. *Top* is the 100 hottest keys of 6,000/s on 2.4 million keys, as a share of all attempts.
+
+| Policy | Aborts, % | Dense: aborts, %; p99, ms | Top: aborts, % |
+|---|---:|---|---:|
+| Before | 0.79 | 3.3; 116 | 1.36 |
+| Hints | 0.30 | 2.1; 88 | 0.08 |
+| **Wait for five of the session's request latencies** | 0.32 | 2.5; 127 | 1.22 |
+| The same behind up to three others, of any kind | 0.22 | | 1.17 |
+| Queue like a hinted read, and read without the intent instead of a refusal | 0.08 | 13.0; 439 | 1.09 |
+| The same, and an older waiter takes the intent over | 0.03 | 4.7; 242 | 1.10 |
+
+One rule for both kinds of claims would be simpler, and is best without convoys. It collapses in the dense load, so the bound of two waiters stays.
+No policy helps on keys that are saturated: each writer there aborts once, because only a queue for all readers could find it earlier. That would
+double the requests that wait for seconds, so **plain reads keep about one point of aborts more than hints wherever the hottest keys are saturated.**
+
+| Further change | Load | Aborts before and after, % |
+|---|---|---|
+| A claim asks for a lease of five of its session's latencies | One client of eight has a round trip of 42 ms | 2.0, 1.4; with hints 1.6, 0.7 |
+| A sample of the leader's latency may be three times the mean | Commit p50 75 ms | 2.7, 2.4 |
+| The same | Commit p50 210 ms; runs of 10 and 6 s | 48, 35 |
+| Leases of up to 1 s instead of 300 ms (dropped) | The last two loads | 2.4, 2.9; 35, 33 |
+
+At a commit p50 of 200 ms, hinted reads abort 15% too. A client machine that is short of CPU must therefore refuse work instead of queueing it.
+
+## Long transactions and overloaded keys
+
+At full scale, 112 of 360 transactions that read 400 keys failed (from the design documents). About 30% of such transactions read one of the eight overloaded keys, which fits, but
+that run's causes are unknown. In the simulator they ran two unprotected attempts, and then waited seconds in such a key's queue while they blocked their other keys.
+
+An attempt with eight read calls is now protected after one conflict, and a shared claim goes to the front of the queue. The writers then get the key for as long as the reader had it.
+Both changes were measured together, with 20 transactions beside the 20 hottest keys at a commit p50 of 25 ms:
+
+| Keys per call | Before: attempts; p90, s; timeouts | After |
+|---|---|---|
+| 10 | 35; 5.3; 1 | 27; 2.4; 0 |
+| 4 | 36; 8.3; 0 | 29; 5.7; 0 |
+
+The price is that keys are blocked earlier. Where eight such transactions covered a fifth of the hot set, 5.5% of the other requests took over 100 ms instead of 3.8%,
+and with two keys per call 18% instead of 11%. Reading the 400 keys in one call needs none of this: it took 54 ms, without an abort.
+
+## Adds to many counters
+
+A prepare waits for one key at a time, so readers could always hold another of its counters. A protected attempt now claims them tentatively, without waiting.
+Readers of a claimed key vote an `upper`, which the add passes. An exclusive claim would make younger adds wait.

@@ -29,7 +29,11 @@ public final class EffectiveRoundTrip {
 
   /** Records the time from a vote to its decision. */
   public void recordUndecidedMicros(long undecidedMicros) {
-    long boundNanos = Math.clamp(SAMPLE_BOUND_FACTOR * meanUndecidedNanos, MIN_SAMPLE_BOUND_NANOS, MAX_SAMPLE_BOUND_NANOS);
+    long boundNanos =
+        Math.clamp(
+            SAMPLE_BOUND_FACTOR * meanUndecidedNanos,
+            MIN_SAMPLE_BOUND_NANOS,
+            MAX_SAMPLE_BOUND_NANOS);
     long sampleNanos = Math.clamp(TimeUnit.MICROSECONDS.toNanos(undecidedMicros), 0, boundNanos);
     meanUndecidedNanos += (sampleNanos - meanUndecidedNanos) / SMOOTHING_DIVISOR;
   }
