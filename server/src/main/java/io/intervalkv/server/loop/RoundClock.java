@@ -27,10 +27,11 @@ public final class RoundClock {
 
   /**
    * Returns the time until the next proposals of a loop whose last ones were in {@code
-   * lastRoundNumber}.
+   * lastRoundNumber}. A loop joins an aligned round at any time, so that a stall during its polls
+   * does not cost its requests a further round.
    */
   synchronized long computeDelayNanos(long nowNanos, long lastRoundNumber) {
-    boolean canJoin = lastRoundNumber != roundNumber && nowNanos - startNanos < JOIN_PERIOD_NANOS;
+    boolean canJoin = lastRoundNumber != roundNumber && (isNextRoundAligned || nowNanos - startNanos < JOIN_PERIOD_NANOS);
     return canJoin ? 0 : nextStartNanos - nowNanos;
   }
 

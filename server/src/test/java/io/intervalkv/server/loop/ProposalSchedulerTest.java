@@ -94,6 +94,21 @@ class ProposalSchedulerTest {
   }
 
   @Test
+  void joinsAnAlignedRoundLateButOnlyOnce() {
+    ProposalScheduler other =
+        new ProposalScheduler(loop, clock, _ -> RoundClock.MAX_INTERVAL_NANOS, 0);
+    loop.setWallClockMicros(0);
+    other.requestRound();
+    for (int index = 0; index < 2; index++) {
+      loop.advanceMillis(1);
+      addProposal();
+      scheduler.requestRound();
+    }
+    loop.advanceMillis(5);
+    assertThat(proposalMicros).containsExactly(1000L, 4000L);
+  }
+
+  @Test
   void keepsShortIntervalAfterTheRequestsOfOneTransaction() {
     addProposal();
     for (int index = 0; index < 12; index++) {
