@@ -31,7 +31,9 @@ public final class RoundClock {
    * does not cost its requests a further round.
    */
   synchronized long computeDelayNanos(long nowNanos, long lastRoundNumber) {
-    boolean canJoin = lastRoundNumber != roundNumber && (isNextRoundAligned || nowNanos - startNanos < JOIN_PERIOD_NANOS);
+    boolean canJoin =
+        lastRoundNumber != roundNumber
+            && (isNextRoundAligned || nowNanos - startNanos < JOIN_PERIOD_NANOS);
     return canJoin ? 0 : nextStartNanos - nowNanos;
   }
 

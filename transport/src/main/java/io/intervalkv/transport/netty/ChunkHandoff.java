@@ -56,7 +56,10 @@ final class ChunkHandoff {
   void addChunk(
       Route route, ChunkFormat.Type type, byte[] body, int offset, int length, boolean isUrgent) {
     Link link = route.link();
-    if (link.target == loop) {
+    // A deferring loop queues its own requests too. It then reads all its sockets before it serves
+    // any request, so that the other loops get theirs in time for the round.
+    if (link.target == loop
+        && (isUrgent || (!loop.poller.isDeferring() && link.queue.isDrained()))) {
       route.connection().handleChunk(type, body, offset, length);
     } else if (link.queue.addChunk(route.connection(), type, body, offset, length) || isUrgent) {
       link.isUrgent |= isUrgent;

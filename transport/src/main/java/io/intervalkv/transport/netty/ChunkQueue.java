@@ -48,6 +48,11 @@ final class ChunkQueue {
     return sizeBytes;
   }
 
+  /** Returns whether no chunk is queued or being delivered. Called by the consumer. */
+  boolean isDrained() {
+    return sizeBytes == 0 && consumerBuffer.receivers.isEmpty();
+  }
+
   /** Delivers the chunks that were added before this call, in their order. */
   void deliverChunks() {
     if (sizeBytes == 0) {

@@ -69,6 +69,21 @@ class MultiplexingTest {
   @ParameterizedTest
   @EnumSource(names = {"REQUESTS", "REPLICATION", "CONTROL"})
   void keepsTheOrderOfEachLoopPairOnOneSocket(Handshake.Purpose purpose) throws Exception {
+    verifyOrderOfEchoes(purpose);
+  }
+
+  @Test
+  void keepsTheOrderOfRequestsWhileDeferralsStartAndEnd() throws Exception {
+    serverLoops.forEach(loop -> loop.execute(() -> deferRequestsRepeatedly(loop)));
+    verifyOrderOfEchoes(Handshake.Purpose.REQUESTS);
+  }
+
+  private static void deferRequestsRepeatedly(NettyEventLoop loop) {
+    loop.deferRequests(loop.getMonotonicNanos() + 2 * RequestPoller.INTERVAL_NANOS);
+    loop.schedule(3 * RequestPoller.INTERVAL_NANOS, () -> deferRequestsRepeatedly(loop));
+  }
+
+  private void verifyOrderOfEchoes(Handshake.Purpose purpose) throws Exception {
     SplittableRandom random = new SplittableRandom(1);
     List<Client> clients =
         IntStream.range(0, LOOP_COUNT * LOOP_COUNT)
