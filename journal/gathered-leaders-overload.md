@@ -73,3 +73,9 @@ The product ignores 1 ms, which keeps more of the steal, and subtracts 25 µs pe
 The p99 did not improve. One leader was the slowest participant of 81% of the median commits; with 3 leading nodes a proxy hardly paces, so a leader handled 28,000 to 35,000 packets a second.
 In each run, one takeover by a node that had led little cost a second with a p99 of 240 to 340 ms, and elections. Its compiler is the suspect, which was not traced.
 In the second run that takeover followed a loop delay just over 12 ms on a loaded leader, so the round trip that deposes a leader now grows with its utilization.
+
+### A transfer ran in the interpreter
+
+The simulator's transfer takes 6.5 ms. In real processes, the log lines of ten shards were 2 to 5 ms apart, and no frame left before the last one, so the group stopped for 20 to 65 ms.
+The loops over 4,096 read versions run too rarely to be compiled. `HandoverWarmup` runs them at startup: in a microbenchmark on a busy machine, the source then needed 0.2 instead of 0.85 ms per shard,
+and the target 0.08 instead of 0.5 ms. The log line is now written a tick later.

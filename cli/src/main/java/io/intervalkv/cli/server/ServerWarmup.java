@@ -4,6 +4,7 @@ import static io.intervalkv.cli.server.WarmupLoad.runTransactions;
 
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.Database;
+import io.intervalkv.server.shard.concurrency.HandoverWarmup;
 import io.intervalkv.testkit.EmbeddedCluster;
 import io.intervalkv.transport.netty.PortAllocator;
 import java.io.IOException;
@@ -112,6 +113,7 @@ final class ServerWarmup {
       for (int threadIndex = 0; threadIndex < THREAD_COUNT; threadIndex++) {
         executor.execute(() -> runTransactions(database, endNanos));
       }
+      HandoverWarmup.runTransfers();
       // The compiler omits branches that never ran, and the first real transfer would discard
       // such code.
       runTransactions(database, endNanos - loadDuration.toNanos() * 2 / 3);

@@ -10,6 +10,7 @@ import io.intervalkv.raft.RaftRole;
 import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.peer.HealthMonitor;
 import io.intervalkv.server.peer.LoopHealth;
+import io.intervalkv.server.peer.NodeHealth;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.Probation;
@@ -45,6 +46,9 @@ final class LeadershipPolicy {
   /** Bounds the time for which failing transfers block the shard. */
   private final Probation retry;
 
+  /** Runs in the next tick, because the shards are stopped until this one has sent its frames. */
+  private @Nullable Runnable pendingLog;
+
   private HealthMonitor.View view;
   private @Nullable Successor successor;
   private long preparationDeadlineNanos;
@@ -75,6 +79,10 @@ final class LeadershipPolicy {
    * @param successionOffset see {@link ElectionPolicy#getSuccessionOffset}
    */
   void tick(ShardInfo shard, int successionOffset, long nowNanos) {
+    if (pendingLog != null) {
+      pendingLog.run();
+      pendingLog = null;
+    }
     HealthMonitor.View previousView = view;
     view = healthMonitor.getView();
     long minMatchIndex = lastTickCommitIndex;
@@ -162,14 +170,20 @@ final class LeadershipPolicy {
     boolean isSlow =
         criterion == LeaderCriterion.WORKING_DISK || criterion == LeaderCriterion.LOW_DELAY;
     environment.countEvent(isSlow ? "slow_leader_transfers" : CounterNames.LEADERSHIP_TRANSFERS);
-    LOGGER.info(
-        "Shard {} moves its leadership to {} because {}. Here: loop_delay_us={} {}. There: {}",
-        shard.shardId(),
-        peer,
-        criterion.getReason(),
-        loopHealth.isDraining() ? 0 : TimeUnit.NANOSECONDS.toMicros(loopHealth.getDelayNanos()),
-        healthMonitor.getLocalHealth(),
-        peer.getNodeHealth());
+    long delayMicros =
+        loopHealth.isDraining() ? 0 : TimeUnit.NANOSECONDS.toMicros(loopHealth.getDelayNanos());
+    NodeHealth localHealth = healthMonitor.getLocalHealth();
+    NodeHealth remoteHealth = peer.getNodeHealth();
+    pendingLog =
+        () ->
+            LOGGER.info(
+                "Shard {} moves its leadership to {} because {}. Here: loop_delay_us={} {}. There: {}",
+                shard.shardId(),
+                peer,
+                criterion.getReason(),
+                delayMicros,
+                localHealth,
+                remoteHealth);
   }
 
   private TransferMode selectMode(Successor target, long nowNanos) {
