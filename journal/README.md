@@ -79,6 +79,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [150,000 reservations a second on 90 servers](full-scale.md)
 - [Pacing packets and syncs](pacing.md)
 - [Polling for requests between rounds](request-polling.md)
+- [Costs that follow the load](rounds.md)
 - [The leader's memory, and proposal rounds](leader-memory-and-rounds.md)
 - [Cache misses on a shard's leader](leader-cache-misses.md)
 - [What every replica does for an entry](replica-path.md)
