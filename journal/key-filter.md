@@ -35,3 +35,13 @@ in µs per commit as if all nodes were alike:
 ## What failed
 
 The first version grew only between pages of a scan. One page saturated the smallest layer for good, and 64% of absent keys passed it.
+
+## Mutations
+
+| Mutation | Simulator seeds that failed |
+|---|---|
+| The filter answers before its scan has ended | 20 of 100 |
+| A running build misses the applied rows | 3 of 100 |
+| The filter survives a snapshot | 6 of 400 |
+| A filter is built during a repair in place | 9 of 100 |
+| A rebuild scans before the engine has the earlier rows | None of 500: it needs a full filter, which few seeds reach. `KeyFilterTest` fails |

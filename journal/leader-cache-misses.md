@@ -54,4 +54,49 @@ With maps in insertion order and a large row cache in both, 60 simulator seeds h
 | One lookup per key and request | The second lookup is in the cache, and has under 0.5% of the profile. |
 | An array instead of a hash map of shard ids, and an explicit `hashCode` for attempt ids | Tried: together they fell from 0.5% to 0.2% of the profile, which no run could confirm. |
 | Pooled or merged operation objects | They would save about 1 KB per reservation, but by the unit costs only 0.05 µs. |
-| A filter of all keys, so that an insert needs no lookup in RocksDB | It would save 2 to 5 µs. But it needs a complete scan of the shard, again whenever it fills, and an omission would be a wrong answer. |
+| A filter of all keys, so that an insert needs no lookup in RocksDB | The estimate of 2 to 5 µs was wrong, and [the filter](key-filter.md) was built later. |
+
+## Roofline in cache lines
+
+With 12 shards, prefetching alone took 25 of the loops' 195 µs per commit, or 3.3 µs per participant. Counted from the code, it loaded about 100 cache lines for a
+participant that reads and writes 256 bytes, so a line costs about 35 ns. The last column is an estimate for one record of primitives per key and per attempt.
+
+| Step | Lines before | Unavoidable |
+|---|---:|---:|
+| Read: table slots, and the row's header | 12 | 3 |
+| Its reply: the operation, the request, the key's state, the value | 23 | 7 |
+| Prepare, and its reply | 25 | 5 |
+| Decision: the attempt, the written value, the row | 32 | 13 |
+| Release of the applied row | 7 | 1 |
+| **Sum** | **99** | **29** |
+
+So tables of primitives could save at most 18 µs per commit, and less once [three of 7.5 participants](read-only-participants.md) only serve a read.
+
+## Loading less
+
+- `Prefetcher` loads a range slot only for a write, a cache bucket only for a key without a state, and older versions only for a decision. `BucketMap` reads its overflow counts only if it has an overflow.
+- `RowCache` finds an entry with shifts instead of three divisions.
+- A standby stores the rows of an entry in batches, after it has loaded their buckets and entries together. This run had no standby, so that gain is not measured.
+
+In one run at 9,000/s, the node with these changes used 157.0 µs per commit on its loop, and its two peers 162.1 and 158.5. That is at the limit of the method.
+
+Wrong guess: that fewer lines would shorten the prefetch in proportion. Its share stayed at 12.4%, against 12.4 and 13.0. A batch of 32 requests has only 8 for each of a loop's four shards, and
+each of about ten stages waits for at least one miss, also on the tables' own headers. So the cost probably follows the batches, not the lines.
+
+| The loops' µs per commit at 9,000/s, from single profiles | Start | With the filter, deferred reads and fewer clock reads |
+|---|---:|---:|
+| Lookups in the store | 15 | 1 |
+| Prefetch | 25 | 20 |
+| Reads, prepares, decisions, checks, recovery | 34 | 27 |
+| Codec and metrics | 10 | 9 |
+| Applying entries, on three replicas | 21 | 22 |
+| Everything else | 90 | 78 |
+
+## Still not built
+
+| Idea | Expected gain, estimated from that profile |
+|---|---|
+| Key states, attempts and intent owners in arrays of primitives, and requests validated in their frames | 10 to 15 µs. Every rule of the validator and of the intents would change, and a stale handle is a wrong answer |
+| Votes copied from the request's bytes | Under 2 µs: encoding all commands took 3 µs before reads were deferred. It needs the frame to outlive a queued request |
+| One prefetch for all shards of a loop | 3 to 5 µs |
+| One class for decoded lists | 1 of the 4 µs in interface calls |

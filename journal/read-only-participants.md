@@ -54,3 +54,29 @@ sends with each owner the read version that binds it. That is as safe as the oth
 
 Some second rounds came from the 4,096 slots in which all keys shared their read versions: at 40,000 reads a second and shard, another key raises a slot within 8 ms with a probability of 8%.
 `ReadVersionTable` has the same size, and keeps the 3,072 highest read versions apart.
+
+## Gain
+
+Separate runs could not resolve it. At 9,000/s with 550,000 keys, three runs of 15 s with deferred reads used 243, 237 and 252 µs of server CPU per commit, and two without used 237 and 248. Their commit p99 was
+50, 17 and 44 ms against 17 and 24; the nodes had no warm-up then, and the two high values were not traced. One pair at a round trip of 1.5 ms had a p99 of 30 against 22 ms.
+
+So a patched client switched the deferral every 4 s within one run. The figures are medians over the windows or their seconds, with and without deferred reads, on 6 server cores:
+
+| Run | Loops and log, µs per commit | Commit p50, ms | Commit p99 | p99 of the worst second | Aborts |
+|---|---|---|---|---|---|
+| 9,000/s, 550,000 keys, 48 s | 170, 183 | 5.3, 7.0 | 13.2, 16.5 | 21, 34 | 78, 206 |
+| 4,000/s, 1.6 million keys, round trip 1.5 ms, 32 s | Not sampled | 8.1, 8.2 | 15.0, 13.8 | 28, 18 | 2, 1 |
+| 2,000/s, `--skew 0`, round trip 10 ms, 24 s, without the policy | Not sampled | 24.1, 24.3 | 30.6, 31.0 | 48, 33 | 1, 2 |
+
+The windows of the first run ranged from 147 to 180 µs with deferred reads, and from 168 to 208 without. Its clients used 86 against 89 µs, which is within their noise. The gain of about 13 µs is below the 20 that the
+design documents estimated. Fewer holds probably explain the fewer aborts. With a slower network the median gains nothing, and second rounds show in the worst seconds. So both designs stay, and the policy selects by the shortest round.
+
+## Mutations
+
+| Mutation | Simulator seeds that failed, of 100 |
+|---|---:|
+| The client claims that its reads are valid for 20 ms longer | 32 |
+| A resolver asks the deferred participants at once | 16 |
+| After a transfer, no promise binds an intent's owner | 9 |
+
+400 seeds passed with a policy that always defers.

@@ -49,7 +49,6 @@ final class Prefetcher {
   private final List<KeyState> states = new ArrayList<>();
   private final List<KeyState> heldStates = new ArrayList<>();
   private final List<KeyState> writtenStates = new ArrayList<>();
-  private final List<IntentLease> leases = new ArrayList<>();
   private final List<Responder> responders = new ArrayList<>();
 
   Prefetcher(KeyTable keyTable, RangeTable ranges, AttemptTable attemptTable, IntentTable intents) {
