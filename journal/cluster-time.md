@@ -73,3 +73,25 @@ Upper bounds differ between nodes by their distance to the reference. That can m
 
 An idle node sends and receives 27 packets/s in a simulated cluster of 30, and 31 in one of 300; the busiest has 67 and 95. The metadata shard syncs one entry a second.
 After a restart of all nodes of a cluster with more than three, shards serve up to 4 s later.
+
+## A raw clock that stops
+
+An independent test paused one machine at a time for 100 ms, with its raw clock stopped, and got stale default snapshots. That violates the assumed drift, but a paused
+virtual machine is an ordinary fault, and the loss is visible: a latest read waits for a follower's acknowledgement, which is sent after the read has arrived.
+Acknowledgements and time queries now carry the sender's lower bound. One that exceeds the receiver's upper bound ends its lease, and marks the reads that were running.
+The bound is not adopted, because the sender's clock may be the wrong one. The cost is 8 bytes and two clock reads per acknowledgement; it was not measured by itself.
+`ClusterTimeTest.keepsSnapshotsFreshAfterARawClockHasLostTime` fails without the check, for a data leader and for the reference.
+
+Doubt exempted transactions from the check of real-time order without a limit, so permanent doubt would have passed. Each seed now requires that it ends after the faults.
+`verify` has no such limit yet.
+
+## The cost of all fixes of wrong answers
+
+`678d0f45` against `cff50b6f`, which has these fixes and the smaller futures. Three nodes on 16 of 32 cores, 4 million keys, 40,000/s for 15 s, in alternating runs without a violation.
+
+| Build | Server CPU, µs | Client CPU, µs | Commit p99, ms | Failures |
+|---|---|---|---|---|
+| `678d0f45` | 210, 188, 185 | 88, 89, 79 | 20, 54, 21 | 0, 3.6%, 0 |
+| `cff50b6f` | 178, 179, 181 | 65, 68, 67 | 14, 13, 20 | 0, 0.87%, 0 |
+
+The cause of the failures was not recorded. Three runs of `38cb798c` had none.

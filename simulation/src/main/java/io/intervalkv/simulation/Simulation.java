@@ -110,6 +110,10 @@ public final class Simulation {
     workload.waitForProgress();
     PlacementConvergence.waitForConvergence(cluster);
     cluster.waitUntilHealthy();
+    // Doubt exempts transactions from the check of real-time order, so it must end.
+    cluster.waitUntil(
+        "all leaders to be synchronized",
+        () -> cluster.getNodes().stream().noneMatch(SimulatedNode::isLeadingWithTimeInDoubt));
     workload.stop();
     cluster.waitUntil("all votes to be decided", () -> cluster.getUndecidedVoteCount() == 0);
     workload.runAudit();

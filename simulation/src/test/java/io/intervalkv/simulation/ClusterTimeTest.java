@@ -83,6 +83,27 @@ class ClusterTimeTest {
     assertThat(versionQueryCount).isZero();
   }
 
+  /** The loss is that of a virtual machine whose pause is too short for an election. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsSnapshotsFreshAfterARawClockHasLostTime(boolean isReference) {
+    startCluster(0);
+    Key otherKey = keys.getLast();
+    int shardId =
+        isReference
+            ? ClusterMap.METADATA_SHARD_ID
+            : sessions.getFirst().getClusterMap().findShard(otherKey.getHashPosition()).shardId();
+    for (int round = 0; round < 3; round++) {
+      runTrials(Duration.ofMillis(300));
+      cluster.findLeader(shardId).orElseThrow().getMachine().advanceClocks(-30_000);
+      for (int trial = 0; trial < 200; trial++) {
+        assertSnapshotIsFresh(keys.get(trial % 2), keys.get(1 - trial % 2));
+      }
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+      waitUntilSynchronized();
+    }
+  }
+
   @Test
   void commitsAndReportsTheDoubtWithoutTheMetadataShard() {
     startCluster(3_000_000);

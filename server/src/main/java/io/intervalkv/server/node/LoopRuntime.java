@@ -116,7 +116,7 @@ final class LoopRuntime
     proposalScheduler.setAlignedRoundListener(syncPacer::recordProposals);
     this.clockSampler = new ClockSampler(loop, node.clock);
     this.sampler = new LoopSampler(tuning.failureDetection(), loop, endpoint, peerMonitor);
-    this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, endpoint);
+    this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, node.clock, endpoint);
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
     // A leader has two copies of each vote. As a follower, the loop accepts four such budgets.
     this.participantMonitor =
@@ -221,6 +221,9 @@ final class LoopRuntime
   private void routeFrame(Peer sender, PeerFrame frame) {
     // First, so that no vote or acknowledgement counts before its position is remembered.
     restartCheck.handleFrame(sender, frame);
+    if (frame instanceof PeerFrame.RaftFrame raftFrame && raftFrame.earliestMicros() > 0) {
+      node.clock.verifyUpperBound(raftFrame.earliestMicros());
+    }
     if (frame instanceof PeerFrame.RaftFrame raftFrame
         && raftFrame.message() instanceof RaftMessage.AppendRequest) {
       syncPacer.recordEntries(sender.getEndpoint());
@@ -316,6 +319,11 @@ final class LoopRuntime
   @Override
   public long getLatestClusterMicros() {
     return clockSampler.getLatestMicros();
+  }
+
+  @Override
+  public long getTimeDisproofCount() {
+    return node.clock.getDisproofCount();
   }
 
   @Override

@@ -106,14 +106,18 @@ public sealed interface PeerFrame extends Encodable {
    * Carries a Raft message.
    *
    * @param senderPosition covers the votes and entries that {@code message} reports as durable
+   * @param earliestMicros the sender's lower bound of the cluster time if it is synchronized and
+   *     {@code message} acknowledges entries, or 0
    */
-  record RaftFrame(int shardId, DurablePosition senderPosition, RaftMessage message)
+  record RaftFrame(
+      int shardId, DurablePosition senderPosition, long earliestMicros, RaftMessage message)
       implements ShardFrame {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(1);
       writer.writeVarLong(shardId);
       senderPosition.encode(writer);
+      writer.writeVarLong(earliestMicros);
       RaftMessageCodec.encodeMessage(message, writer);
     }
   }
@@ -292,6 +296,7 @@ public sealed interface PeerFrame extends Encodable {
               new RaftFrame(
                   reader.readVarInt(),
                   DurablePosition.decode(reader),
+                  reader.readVarLong(),
                   RaftMessageCodec.decodeMessage(reader));
           case 3 ->
               new RepairRequest(

@@ -3,6 +3,7 @@ package io.intervalkv.server.restart;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
+import io.intervalkv.server.time.ClusterClock;
 import io.intervalkv.storage.wal.DurablePosition;
 import io.intervalkv.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
@@ -15,11 +16,13 @@ import java.util.List;
 public final class RaftTransport {
   private final WriteAheadLog log;
   private final PeerMonitor peerMonitor;
+  private final ClusterClock clock;
   private final DurablePosition startPosition;
   private final List<Witness> witnesses = new ArrayList<>();
   private boolean isPositionPublic;
 
-  RaftTransport(WriteAheadLog log, PeerMonitor peerMonitor) {
+  RaftTransport(WriteAheadLog log, PeerMonitor peerMonitor, ClusterClock clock) {
+    this.clock = clock;
     this.log = log;
     this.peerMonitor = peerMonitor;
     this.startPosition = log.getDurablePosition();
@@ -30,7 +33,10 @@ public final class RaftTransport {
     Witness witness = getWitness(memberId);
     if (witness.canSendPositions) {
       witness.lastSentPosition = getPublicPosition();
-      witness.peer.sendFrame(new PeerFrame.RaftFrame(shardId, witness.lastSentPosition, message));
+      long earliestMicros =
+          message instanceof RaftMessage.AppendResponse ? clock.getSynchronizedEarliestMicros() : 0;
+      witness.peer.sendFrame(
+          new PeerFrame.RaftFrame(shardId, witness.lastSentPosition, earliestMicros, message));
     }
   }
 

@@ -10,6 +10,7 @@ import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
 import io.intervalkv.server.peer.ReplicaReport;
+import io.intervalkv.server.time.ClusterClock;
 import io.intervalkv.storage.wal.DurablePosition;
 import io.intervalkv.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
@@ -76,10 +77,11 @@ public final class RestartCheck {
   /** Those of the unchecked replicas that were added after {@link #start}. */
   private final List<ReplicaCheck> newReplicas = new ArrayList<>();
 
-  public RestartCheck(Host host, WriteAheadLog log, PeerMonitor peerMonitor, int endpoint) {
+  public RestartCheck(
+      Host host, WriteAheadLog log, PeerMonitor peerMonitor, ClusterClock clock, int endpoint) {
     this.host = host;
     this.log = log;
-    this.transport = new RaftTransport(log, peerMonitor);
+    this.transport = new RaftTransport(log, peerMonitor, clock);
     this.endpoint = endpoint;
     long storedDiskId = CheckState.decode(log.getCheckState()).diskId();
     this.diskId = storedDiskId != 0 ? storedDiskId : host.getEventLoop().getRandom().nextLong() | 1;

@@ -29,6 +29,11 @@ public interface LoopContext {
     return getClusterMicros();
   }
 
+  /** Changes whenever a result of {@link #getLatestClusterMicros} may have been too low. */
+  default long getTimeDisproofCount() {
+    return 0;
+  }
+
   /**
    * Returns a lower bound of the cluster time. Only such a time may be logged or reported to
    * another shard, because that cannot be undone.

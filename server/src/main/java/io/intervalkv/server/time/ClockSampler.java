@@ -15,6 +15,7 @@ public final class ClockSampler {
   private long eventNanos;
   private long versionMicros = UNKNOWN;
   private long latestMicros = UNKNOWN;
+  private long latestDisproofCount;
   private long serverMicros = UNKNOWN;
 
   public ClockSampler(EventLoop loop, ClusterClock clock) {
@@ -34,7 +35,9 @@ public final class ClockSampler {
   /** See {@link ClusterClock#getLatestMicros}. */
   public long getLatestMicros() {
     discardSamplesIfOld();
-    if (latestMicros == UNKNOWN) {
+    if (latestMicros == UNKNOWN || latestDisproofCount != clock.getDisproofCount()) {
+      // The count comes first, so that it never includes a disproof of this bound.
+      latestDisproofCount = clock.getDisproofCount();
       latestMicros = clock.getLatestMicros();
     }
     return latestMicros;

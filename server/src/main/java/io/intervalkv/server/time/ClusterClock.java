@@ -74,6 +74,8 @@ public final class ClusterClock {
   /** The raw time at the end of the last long pause. */
   private volatile long resumeMicros = Long.MIN_VALUE;
 
+  private volatile long disproofCount;
+
   private long epoch;
 
   /**
@@ -158,6 +160,40 @@ public final class ClusterClock {
     }
   }
 
+  /** Returns the lower bound for {@link #verifyUpperBound}, or 0 without synchronization. */
+  public long getSynchronizedEarliestMicros() {
+    long nowMicros = getRawMicros();
+    Interval current = interval;
+    return current.isSynchronized(nowMicros) ? current.lower().extendAsLower(nowMicros) : 0;
+  }
+
+  /**
+   * Ends the lease if a peer's lower bound is above the upper bound, as after the pause of a
+   * virtual machine whose raw clock has stopped. The peer's clock may be the wrong one, so its
+   * bound is not adopted.
+   */
+  public void verifyUpperBound(long peerEarliestMicros) {
+    if (isUpperBoundBelow(peerEarliestMicros)) {
+      synchronized (this) {
+        if (isUpperBoundBelow(peerEarliestMicros)) {
+          interval = Interval.createUnbounded(interval.lower());
+          disproofCount++;
+        }
+      }
+    }
+  }
+
+  private boolean isUpperBoundBelow(long micros) {
+    Interval current = interval;
+    long nowMicros = getRawMicros();
+    return current.isLeased(nowMicros) && current.upper().extendAsUpper(nowMicros) < micros;
+  }
+
+  /** Counts the leased upper bounds that have proved too low. */
+  public long getDisproofCount() {
+    return disproofCount;
+  }
+
   /** Adopts the lower bound from another node's query, unless this node has a lease. */
   synchronized void observeLowerBound(long micros) {
     long nowMicros = getRawMicros();
@@ -223,6 +259,9 @@ public final class ClusterClock {
   private void raiseLowerBound(long micros, long nowMicros) {
     if (micros > interval.lower().extendAsLower(nowMicros)) {
       TimeBound lower = new TimeBound(micros, nowMicros);
+      if (isUpperBoundBelow(micros)) {
+        disproofCount++;
+      }
       interval =
           micros > interval.upper().extendAsUpper(nowMicros)
               ? Interval.createUnbounded(lower)

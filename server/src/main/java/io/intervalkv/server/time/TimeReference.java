@@ -60,6 +60,9 @@ public final class TimeReference {
 
     long leaseEndMicros = Long.MIN_VALUE;
 
+    /** The {@link ClusterClock#getDisproofCount} at the last published sample, or -1. */
+    long disproofCount = -1;
+
     Epoch(long id, long offsetMicros, long inheritedUncertaintyMicros, long inheritedExpiryMicros) {
       this.id = id;
       this.offsetMicros = offsetMicros;
@@ -250,6 +253,12 @@ public final class TimeReference {
     if (epoch == null || nowMicros >= epoch.leaseEndMicros) {
       return;
     }
+    if (epoch.disproofCount >= 0 && epoch.disproofCount != clock.getDisproofCount()) {
+      // Another node's lower bound has passed this time, so the raw clock may have stopped.
+      isStepPending = true;
+      epoch = null;
+      return;
+    }
     long clusterMicros = nowMicros + epoch.offsetMicros;
     long uncertaintyMicros =
         nowMicros < epoch.inheritedExpiryMicros ? epoch.inheritedUncertaintyMicros : 0;
@@ -262,5 +271,8 @@ public final class TimeReference {
             wallOffsetMicros,
             /* isCurrent= */ true),
         nowMicros);
+    if (epoch.disproofCount < 0) {
+      epoch.disproofCount = clock.getDisproofCount();
+    }
   }
 }

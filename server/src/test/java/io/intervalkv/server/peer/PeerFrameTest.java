@@ -46,7 +46,7 @@ class PeerFrameTest {
             new RaftMessage.VoteResponse(6, admitted, -7, false, true),
             new RaftMessage.AdvanceVote(6, admitted, -7, new LogPosition(302, 5)),
             new RaftMessage.TimeoutNow(5))) {
-      frames.add(new PeerFrame.RaftFrame(130, new DurablePosition(3, 400), message));
+      frames.add(new PeerFrame.RaftFrame(130, new DurablePosition(3, 400), 1L << 50, message));
     }
     frames.add(new PeerFrame.DiskPosition(new DurablePosition(3, 400)));
     frames.add(new PeerFrame.DiskQuery(7));

@@ -47,6 +47,11 @@ final class ReadCoordinator {
     return loopContext.getLatestClusterMicros();
   }
 
+  /** See {@link LoopContext#getTimeDisproofCount}. */
+  long getTimeDisproofCount() {
+    return loopContext.getTimeDisproofCount();
+  }
+
   /** Returns whether a committed entry binds all later leaders to a promise of {@code version}. */
   boolean isCovered(long version) {
     return version <= getCoveredVersion();

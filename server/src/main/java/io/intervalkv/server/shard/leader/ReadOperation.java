@@ -24,8 +24,8 @@ abstract class ReadOperation implements Runnable {
   /** Whether the result must include every commit that was acknowledged before the request. */
   final boolean isLatest;
 
-  /** See {@link Reply.ReadReply#isVersionInDoubt}. */
-  final boolean isVersionInDoubt;
+  private final boolean hasUpperBound;
+  private final long timeDisproofCount;
 
   private long version;
   private boolean isFirstRound = true;
@@ -40,9 +40,10 @@ abstract class ReadOperation implements Runnable {
     this.coordinator = coordinator;
     this.responder = responder;
     this.isLatest = atVersion == Request.Read.LATEST;
+    this.timeDisproofCount = coordinator.getTimeDisproofCount();
     // One reading decides both fields, because the synchronization can end at any time.
     long latestMicros = isLatest ? coordinator.getLatestMicros() : 0;
-    this.isVersionInDoubt = isLatest && latestMicros == 0;
+    this.hasUpperBound = latestMicros != 0;
     this.version = coordinator.selectVersion(Math.max(sessionVersion, latestMicros), atVersion);
   }
 
@@ -72,6 +73,14 @@ abstract class ReadOperation implements Runnable {
    */
   boolean tryExcludeWriter(KeyHolder writer) {
     return false;
+  }
+
+  /**
+   * See {@link Reply.ReadReply#isVersionInDoubt}. The acknowledgement of the barrier can disprove
+   * the upper bound from which the version was selected.
+   */
+  final boolean isVersionInDoubt() {
+    return isLatest && (!hasUpperBound || timeDisproofCount != coordinator.getTimeDisproofCount());
   }
 
   final long getVersion() {
