@@ -75,7 +75,26 @@ That trusts its old outcomes, which is wrong after a confirmation that accepted 
 | An incomplete replica counts in no commit | No secured index, but a second failure stops the shard for the whole repair. Not built |
 | Only incomplete replicas retain, and the leader refuses a second snapshot | A new leader cannot tell whether a dead member is complete. Not built |
 
-The log still serves a short absence: the leader retains it for 30 s while space allows. A longer replay would apply every superseded write, without pacing.
+The log still serves a short absence: the leader retains it for 30 s while space allows. A longer replay would apply every superseded write.
+
+## Measurements
+
+Single runs of three processes on a shared, saturated machine, so only the bytes are meaningful. They include all other traffic of the two senders.
+
+| Case | Damage | Sent | Ratio |
+|---|---|---|---|
+| A node misses updates of a 1 GB shard, and the log is retained | 393 MB | 433 MB | 1.10 |
+| The same after the log was released | 393 MB | 446 MB | 1.14 |
+| The receiver of a copy pauses for 7 s at 70%, and restarts | 492 MB | 505 MB | 1.03 |
+
+## Pacing
+
+A stream has the configured rate, and a loop sends and receives at most twice that. Each rate falls with the square of the loop's delay above 10 ms, to an eighth,
+which an overloaded loop gets at once. The delay is the mean wait for its log or its thread. These constants are chosen, not tuned.
+
+A catch-up from the log files shares the sender's limit, and also follows the receiver's delay from its pings. Only the bytes beyond the rate of new entries count,
+and nothing is paced while the quorum needs the member. The first version capped the credit for new entries at one window. Entries that arrived during a pacing delay were then
+lost from it, so a follower behind a 60 ms link fell off the log twice.
 
 ## What the tests found
 

@@ -46,6 +46,16 @@ final class AppendStream {
    */
   private long readBytes;
 
+  /** The bytes of new entries that permit as many unpaced bytes of stored ones. */
+  private long creditBytes;
+
+  /** The {@link EntryBuffer#getAddedBytes} at the last paced read. */
+  private long lastAddedBytes;
+
+  private boolean wasReadDelayed;
+
+  private long nextPacedReadNanos;
+  private boolean isPaced;
   private long lastProgressNanos;
   private long nextOfferNanos;
 
@@ -78,7 +88,16 @@ final class AppendStream {
     epoch++;
   }
 
-  void sendAppends() {
+  /** Returns whether the member's next entry is only in the store. */
+  boolean isBehindMemory() {
+    return nextIndex <= entries.getBaseIndex();
+  }
+
+  /**
+   * @param mayPace whether the other voters commit without this member
+   */
+  void sendAppends(boolean mayPace) {
+    isPaced = mayPace;
     if (isOfferOutstanding) {
       if (context.clockNanos < nextOfferNanos) {
         return;
@@ -101,9 +120,7 @@ final class AppendStream {
                 : List.of());
       } else if (!hasEntriesToSend && previousIndex == knownIndex) {
         sendAppend(knownTerm, List.of());
-      } else {
-        readStore();
-      }
+      } else if (isPaced && context.clockNanos < nextPacedReadNanos) { return; } else { readStore(); }
     }
   }
 
@@ -182,7 +199,8 @@ final class AppendStream {
     inFlightBytes = 0;
     readBytes = context.settings.maxAppendBytes();
     isOfferOutstanding = false;
-    isProbing = true;
+    wasReadDelayed = false;
+isProbing = true;
     probeIndex = previousIndex;
     isProbeOutstanding = false;
     isEmptyAppendRequired = true;
@@ -259,13 +277,32 @@ final class AppendStream {
       startOffset = 1;
     }
     boolean canSend = isWindowOpen();
+long previousInFlightBytes = inFlightBytes;
     while (canSend && startOffset < stored.size()) {
       int endOffset = findAppendEnd(stored, startOffset);
       sendAppend(knownTerm, stored.subList(startOffset, endOffset));
       startOffset = endOffset;
       canSend = isWindowOpen() && context.host.canSendEntries(memberId);
     }
-    readBytes = startOffset == stored.size() ? 2 * readBytes : readBytes / 2;
+    long delayNanos = isPaced ? paceCatchUp(inFlightBytes - previousInFlightBytes) : 0;
+    nextPacedReadNanos = context.clockNanos + delayNanos;
+    readBytes = startOffset == stored.size() && delayNanos == 0 ? 2 * readBytes : readBytes / 2;
+  }
+
+  /**
+   * Only the bytes beyond those of new entries are paced, so that the lag always decreases. Entries
+   * that arrive while the member is absent give almost no credit.
+   */
+  private long paceCatchUp(long sentBytes) {
+    long newBytes = Math.max(0, entries.getAddedBytes() - lastAddedBytes);
+    lastAddedBytes = entries.getAddedBytes();
+    long windowBytes = context.settings.getWindowBytes();
+    creditBytes += wasReadDelayed ? newBytes : Math.clamp(windowBytes - creditBytes, 0, newBytes);
+    long excessBytes = Math.max(0, sentBytes - creditBytes);
+    creditBytes -= sentBytes - excessBytes;
+    long delayNanos = excessBytes > 0 ? context.host.paceCatchUp(memberId, excessBytes) : 0;
+    wasReadDelayed = delayNanos > 0;
+    return delayNanos;
   }
 
   /** Returns the offset after the entries from {@code startOffset} that form one append. */

@@ -62,6 +62,11 @@ final class EntryBuffer {
     return getEndOffset(throughIndex) - getEndOffset(afterIndex);
   }
 
+  /** Returns a sum of sizes that grows with each added entry. */
+  long getAddedBytes() {
+    return getEndOffset(lastIndex);
+  }
+
   /** Returns the entries from {@code firstIndex} that fit into {@code maxBytes}, at least one. */
   List<LogEntry> copyEntries(long firstIndex, int maxBytes) {
     long endIndex = firstIndex;

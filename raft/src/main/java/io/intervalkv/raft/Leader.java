@@ -203,6 +203,12 @@ final class Leader {
             });
   }
 
+  /** Returns whether a quorum stores new entries without first catching up from the store. */
+  private boolean hasCurrentQuorum() {
+    return hasQuorumAt(1, 1, follower ->
+        follower.isInActiveQuorum() && follower.canStoreEntries() && follower.stream.getMatchIndex() >= log.getEntries().getBaseIndex() ? 1 : 0);
+  }
+
   private boolean isActive(int voterId) {
     FollowerProgress follower = findFollower(voterId);
     return follower == null
@@ -229,7 +235,8 @@ final class Leader {
   void flushReplication() {
     advanceCommitIndex();
     for (int i = 0; i < followers.size(); i++) {
-      followers.get(i).stream.sendAppends();
+      FollowerProgress follower = followers.get(i);
+follower.stream.sendAppends(follower.stream.isBehindMemory() && hasCurrentQuorum());
     }
     if (transferTarget != null
         && !isTimeoutNowSent

@@ -16,6 +16,14 @@ public interface RaftHost {
   /** Returns whether the connection to {@code memberId} can take more entries. */
   boolean canSendEntries(int memberId);
 
+  /**
+   * Accounts for stored entries that reduce the lag of {@code memberId}, whom no quorum needs, and
+   * returns the delay before the next ones.
+   */
+  default long paceCatchUp(int memberId, long sizeBytes) {
+    return 0;
+  }
+
   /** Returns the duration without a message after which {@code memberId} is suspected. */
   long getElectionTimeoutNanos(int memberId);
 

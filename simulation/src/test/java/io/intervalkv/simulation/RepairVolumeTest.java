@@ -1,5 +1,8 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.simulation.network.Partition;
+import io.intervalkv.protocol.message.ReplicaStatus;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
@@ -86,8 +89,30 @@ class RepairVolumeTest {
     assertThat(repairBytes).isZero();
   }
 
+  /** The catch-up of 4 MiB takes 4 s at the limited rate. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void pacesACatchUpOnlyIfTheQuorumDoesNotNeedIt(boolean isNeeded) {
+    long startIndex = getAppliedIndex(leader);
+Partition partition = new Partition(List.of(receiver.getMachine()), List.of(leader.getMachine(), followers.getLast().getMachine()), /* isSymmetric= */ true, /* isLossy= */ true);
+    cluster.getNetwork().addPartition(partition);
+    writeValues(KEY_COUNT / 2);
+    cluster.getNetwork().removePartition(partition);
+    cluster.waitUntil("the catch-up", () -> getAppliedIndex(receiver) > startIndex + 10);
+    if (isNeeded) {
+      followers.getLast().cutPower();
+    }
+    long index = getAppliedIndex(leader);
+
+    advanceTime(Duration.ofSeconds(2));
+
+    assertThat(getAppliedIndex(receiver) >= index).isEqualTo(isNeeded);
+    assertThat(repairBytes).isZero();
+  }
+
+
+
+  @ParameterizedTest @ValueSource(booleans = {false, true})
   void receivesOnlyWhatItMissedWithoutTheLog(boolean isSpaceLow) {
     if (isSpaceLow) {
       leader.getDisk().engines().getFirst().setDiskSpace(new DiskSpace(200L << 20, 1200L << 20));
@@ -159,6 +184,10 @@ class RepairVolumeTest {
   private void waitForConvergence() {
     cluster.waitUntilHealthy();
     new ReplicaComparator(cluster).waitForConvergence();
+  }
+
+  private static long getAppliedIndex(SimulatedNode node) {
+    return node.getReplicas().stream().filter(replica -> replica.shardId() == 1).mapToLong(ReplicaStatus::appliedIndex).sum();
   }
 
   private void advanceTime(Duration duration) {

@@ -184,6 +184,8 @@ final class LoopRuntime
     }
     participantMonitor.setFollowerBudgetBytes(followerBudgetBytes);
     peerMonitor.tick(nowNanos);
+    LoopHealth health = peerMonitor.getHealth();
+    repairPacer.recordDelay(Math.max(health.getMeanStorageNanos(), health.getMeanLatenessNanos()), isOverloaded);
 
     sampler.tick(nowNanos);
     restartCheck.tick(nowNanos);

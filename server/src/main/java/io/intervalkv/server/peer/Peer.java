@@ -243,6 +243,11 @@ public final class Peer {
     return peakDelayNanos;
   }
 
+  /** Returns the part of {@link #getPeakDelayNanos} that the link to the peer does not explain. */
+  public long getPeakLocalDelayNanos() {
+    return peakDelayNanos - FailureDetectionSettings.computeLinkDelayNanos(detector.getDelays().getSustainedRoundTripNanos());
+  }
+
   public NodeHealth getNodeHealth() {
     return nodeHealth;
   }

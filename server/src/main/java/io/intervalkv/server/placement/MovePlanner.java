@@ -48,12 +48,14 @@ final class MovePlanner {
         continue;
       }
       int senderId = findSenderId(shard);
-      // Each limit applies to the moves that its predicate selects.
+      NodeInfo source = draft.getHost(step.source());
+      // Each limit applies to the moves that its predicate selects. A lost node's replicas are
+      // rebuilt on all targets at once, since the surviving replicas pace their total rate.
       List<Predicate<RunningMove>> limits =
           List.of(
-              move -> move.targetId == step.target().nodeId(), move -> move.senderId == senderId);
-      NodeInfo source = draft.getHost(step.source());
-      if (source.isDown()
+              move -> move.targetId == step.target().nodeId(),
+              move -> move.senderId == senderId && !source.isDown());
+if (source.isDown()
           || (!source.isAvailable() && !retriedTargetIds.contains(step.target().nodeId()))) {
         preemptBalancingMoves(shard, limits);
       }

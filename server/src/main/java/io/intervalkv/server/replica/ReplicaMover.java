@@ -212,7 +212,7 @@ final class ReplicaMover {
     return null;
   }
 
-  /** Tries the future preferred leader first, and after a failed transfer the next voter. */
+  /** Tries one voter after the other, and the move's target last, because its caches are cold. */
   private void transferLeadership(ShardInfo shard, long nowNanos) {
     if (nowNanos < nextTransferNanos) {
       return;
@@ -221,7 +221,7 @@ final class ReplicaMover {
         Stream.concat(shard.listPlannedReplicas().stream(), raft.getMembership().voters().stream())
             .distinct()
             .filter(id -> id != raft.getMemberId())
-            .sorted(Comparator.comparing(this::avoidsLeadership))
+            .sorted(Comparator.comparing(this::avoidsLeadership).thenComparing(id -> id == raft.getMembership().joiningId()))
             .toList();
     for (int rank = 0; rank < successorIds.size(); rank++) {
       int successorId = successorIds.get((transferCount + rank) % successorIds.size());
