@@ -177,9 +177,27 @@ Only the first two runs compare the rates. Both keep the limits, and the limited
 times the duration. The limit is the default, because two unlimited snapshots could fill a real link of 100 to 160 MB/s, which loopback does
 not show. Replicas of several gigabytes, and separate machines, were not measured.
 
+## Node reports
+
+The planner knew neither sizes nor free space. It started a copy, learned of its refusal, and kept four volatile collections to limit the damage. A probe cancelled the moves of shards
+without a leader, and guessed from other replies whether its own links were at fault. Three known issues followed from those guesses.
+
+Each node now reports its spare space, whether it refuses replicas, and the sizes of the shards that it leads. It does so every 2 s during a move or a refusal.
+Otherwise it reports a change of its space by a quarter, and at an interval that gives the metadata leader one report per second.
+A fixed interval failed the test that bounds the traffic of the busiest idle node. The probe and the memory of refusals are deleted.
+
+| Option | Result |
+|---|---|
+| Cancel a move whose shard is not reported | A broken link of the metadata leader would discard a healthy copy, as before |
+| **Such a move only releases its slots** | Chosen. A wrong guess starts a few more moves, which the pacing of their sources bounds |
+| A silent node is no target | Nobody would report an empty dead node as down, and each restart would change the goal. Not built |
+| Check each shard's own size | The goal would keep a target that does not fit. Keys are hashed, so the largest shard stands for all |
+
+A move whose leader lives but does not reach the target still holds its slots, until the rebuild delay or a drain that needs them.
+
 ## Left out
 
-- The planner knows neither sizes nor load nor free space.
+- The planner balances neither sizes nor load.
 - Small rows of a deleted replica leave the disk only with later compactions, so a drained node without writes keeps them.
 - Nothing can prevent a second cluster if all initial nodes start empty with `--initial-nodes` after later nodes have taken over: none
   of them knows another address. The clusters have different ids and refuse each other. Waiting for the gossip of a later node would

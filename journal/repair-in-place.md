@@ -96,6 +96,10 @@ A catch-up from the log files shares the sender's limit, and also follows the re
 and nothing is paced while the quorum needs the member. The first version capped the credit for new entries at one window. Entries that arrived during a pacing delay were then
 lost from it, so a follower behind a 60 ms link fell off the log twice.
 
+With both changes, a node was replaced beside 1,000 reservations/s and 10 MB/s of updates, on 5 reserved cores. No reservation failed, and one of the 10 seconds after the first
+snapshot had a commit p99 above 50 ms. That is one run, and it does not separate the two changes. An earlier run on cores that other processes oversubscribed failed 24,556 reservations, most of them after the
+repairs had started; it had no control without a repair.
+
 ## What the tests found
 
 - **Six of the first 300 seeds had missing outcomes.** A repair continued at an engine key of its previous source. The next source had other batches, and so
@@ -106,3 +110,11 @@ lost from it, so a follower behind a 60 ms link fell off the log twice.
 - By reading: a leader did not know the term before its first stored entry. A member that ended exactly at an incomplete leader's snapshot could then never be filled.
 
 The election of all voters that admitted a process beside a snapshot receiver is deleted, with its two known issues.
+
+A data directory of `678d0f45` that was killed during an install opened, and its replica was repaired to an equal checksum. That copy ran at 9 MB/s, because other
+processes oversubscribed the machine and the pacing saw their delays.
+
+## Left open
+
+- A receiver sends the keys of the whole shard, so a shard of small rows costs a fraction of its size in the other direction, and a scan on both sides. That was not measured.
+- Copies and retained logs share `CopySpaceBudget`, with three priorities. Compactions, blob collection and the copy of a damaged database still have their own thresholds.

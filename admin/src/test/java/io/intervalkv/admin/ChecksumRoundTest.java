@@ -88,7 +88,17 @@ class ChecksumRoundTest {
           .replicas()
           .add(
               new ReplicaStatus(
-                  1, role, role == ReplicaStatus.Role.LEADER, 1, 7, 7, 0, 0, List.of(), null));
+                  1,
+                  role,
+                  role == ReplicaStatus.Role.LEADER,
+                  1,
+                  7,
+                  7,
+                  0,
+                  0,
+                  /* sizeBytes= */ 0,
+                  List.of(),
+                  null));
     }
 
     @Override

@@ -61,6 +61,7 @@ class ConvergenceCheckTest {
                           1,
                           0,
                           0,
+                          /* sizeBytes= */ 0,
                           List.of(),
                           null))
               .toList();

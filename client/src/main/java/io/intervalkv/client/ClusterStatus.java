@@ -36,9 +36,14 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
    * @param isServing whether the shard commits: its leader reports that, and a majority of its
    *     replicas has answered, and is neither recovering nor damaged
    * @param replicas those that the map lists, the preferred leader first
+   * @param sizeBytes the estimated size of its largest replica
    */
   public record ShardHealth(
-      int shardId, OptionalInt leaderNodeId, boolean isServing, List<ReplicaHealth> replicas) {
+      int shardId,
+      OptionalInt leaderNodeId,
+      boolean isServing,
+      List<ReplicaHealth> replicas,
+      long sizeBytes) {
     /** Counts the replicas that are in contact with the leader and each other, and do not lag. */
     public int healthyReplicaCount() {
       return (int) replicas.stream().filter(ReplicaHealth::isHealthy).count();
@@ -153,7 +158,9 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
     boolean isServing =
         leaderNodeId.stream().mapToObj(statusesByNodeId::get).anyMatch(ReplicaDetails::isCommitting)
             && hasWorkingMajority(shard, statusesByNodeId.values());
-    return new ShardHealth(shard.shardId(), leaderNodeId, isServing, replicas);
+    long sizeBytes =
+        statusesByNodeId.values().stream().mapToLong(ReplicaDetails::sizeBytes).max().orElse(0);
+    return new ShardHealth(shard.shardId(), leaderNodeId, isServing, replicas, sizeBytes);
   }
 
   /**

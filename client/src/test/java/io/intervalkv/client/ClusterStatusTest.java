@@ -30,6 +30,7 @@ class ClusterStatusTest extends ScriptedSessionFixture {
                               1,
                               0,
                               0,
+                              /* sizeBytes= */ 0,
                               List.of(),
                               null))
                   .toList();

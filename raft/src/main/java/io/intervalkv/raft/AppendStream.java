@@ -120,7 +120,11 @@ final class AppendStream {
                 : List.of());
       } else if (!hasEntriesToSend && previousIndex == knownIndex) {
         sendAppend(knownTerm, List.of());
-      } else if (isPaced && context.clockNanos < nextPacedReadNanos) { return; } else { readStore(); }
+      } else if (isPaced && context.clockNanos < nextPacedReadNanos) {
+        return;
+      } else {
+        readStore();
+      }
     }
   }
 
@@ -200,7 +204,7 @@ final class AppendStream {
     readBytes = context.settings.maxAppendBytes();
     isOfferOutstanding = false;
     wasReadDelayed = false;
-isProbing = true;
+    isProbing = true;
     probeIndex = previousIndex;
     isProbeOutstanding = false;
     isEmptyAppendRequired = true;
@@ -277,7 +281,7 @@ isProbing = true;
       startOffset = 1;
     }
     boolean canSend = isWindowOpen();
-long previousInFlightBytes = inFlightBytes;
+    long previousInFlightBytes = inFlightBytes;
     while (canSend && startOffset < stored.size()) {
       int endOffset = findAppendEnd(stored, startOffset);
       sendAppend(knownTerm, stored.subList(startOffset, endOffset));

@@ -205,8 +205,15 @@ final class Leader {
 
   /** Returns whether a quorum stores new entries without first catching up from the store. */
   private boolean hasCurrentQuorum() {
-    return hasQuorumAt(1, 1, follower ->
-        follower.isInActiveQuorum() && follower.canStoreEntries() && follower.stream.getMatchIndex() >= log.getEntries().getBaseIndex() ? 1 : 0);
+    return hasQuorumAt(
+        1,
+        1,
+        follower ->
+            follower.isInActiveQuorum()
+                    && follower.canStoreEntries()
+                    && follower.stream.getMatchIndex() >= log.getEntries().getBaseIndex()
+                ? 1
+                : 0);
   }
 
   private boolean isActive(int voterId) {
@@ -236,7 +243,7 @@ final class Leader {
     advanceCommitIndex();
     for (int i = 0; i < followers.size(); i++) {
       FollowerProgress follower = followers.get(i);
-follower.stream.sendAppends(follower.stream.isBehindMemory() && hasCurrentQuorum());
+      follower.stream.sendAppends(follower.stream.isBehindMemory() && hasCurrentQuorum());
     }
     if (transferTarget != null
         && !isTimeoutNowSent

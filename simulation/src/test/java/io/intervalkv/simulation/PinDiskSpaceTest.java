@@ -76,7 +76,8 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
     setFreeBytes(cluster.addNode("zone1", 1), DISK_BYTES / 5);
     advanceTime(BEYOND_RETENTION);
 
-    assertThat(cluster.getServerEventCount("replica_refusal_reports")).isPositive();
+    assertThat(cluster.findLatestMap().orElseThrow().listHostedShards(cluster.getNodes().size()))
+        .isEmpty();
     assertThat(cluster.getServerEventCount("disk_space_reports")).isZero();
     keys.forEach(key -> assertThat(cluster.waitForResult(snapshot.getAsync(key))).contains(VALUE));
   }

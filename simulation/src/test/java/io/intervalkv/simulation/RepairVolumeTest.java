@@ -1,14 +1,12 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.simulation.network.Partition;
-import io.intervalkv.protocol.message.ReplicaStatus;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.peer.PeerFrame;
@@ -16,6 +14,7 @@ import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
 import java.util.List;
@@ -94,7 +93,12 @@ class RepairVolumeTest {
   @ValueSource(booleans = {false, true})
   void pacesACatchUpOnlyIfTheQuorumDoesNotNeedIt(boolean isNeeded) {
     long startIndex = getAppliedIndex(leader);
-Partition partition = new Partition(List.of(receiver.getMachine()), List.of(leader.getMachine(), followers.getLast().getMachine()), /* isSymmetric= */ true, /* isLossy= */ true);
+    Partition partition =
+        new Partition(
+            List.of(receiver.getMachine()),
+            List.of(leader.getMachine(), followers.getLast().getMachine()),
+            /* isSymmetric= */ true,
+            /* isLossy= */ true);
     cluster.getNetwork().addPartition(partition);
     writeValues(KEY_COUNT / 2);
     cluster.getNetwork().removePartition(partition);
@@ -110,9 +114,8 @@ Partition partition = new Partition(List.of(receiver.getMachine()), List.of(lead
     assertThat(repairBytes).isZero();
   }
 
-
-
-  @ParameterizedTest @ValueSource(booleans = {false, true})
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void receivesOnlyWhatItMissedWithoutTheLog(boolean isSpaceLow) {
     if (isSpaceLow) {
       leader.getDisk().engines().getFirst().setDiskSpace(new DiskSpace(200L << 20, 1200L << 20));
@@ -187,7 +190,10 @@ Partition partition = new Partition(List.of(receiver.getMachine()), List.of(lead
   }
 
   private static long getAppliedIndex(SimulatedNode node) {
-    return node.getReplicas().stream().filter(replica -> replica.shardId() == 1).mapToLong(ReplicaStatus::appliedIndex).sum();
+    return node.getReplicas().stream()
+        .filter(replica -> replica.shardId() == 1)
+        .mapToLong(ReplicaStatus::appliedIndex)
+        .sum();
   }
 
   private void advanceTime(Duration duration) {

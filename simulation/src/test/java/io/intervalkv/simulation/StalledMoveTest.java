@@ -7,6 +7,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.peer.PeerFrame;
@@ -17,16 +18,17 @@ import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves without progress must not keep the limits on concurrent moves exhausted. */
 class StalledMoveTest {
+  private static final long DISK_BYTES = 1200L << 20;
+
   @Test
   void drainsBesideBalancingMovesBehindABrokenLink() {
     SimulatedCluster cluster =
@@ -93,14 +95,15 @@ class StalledMoveTest {
   }
 
   @Test
-  void cancelsTheMoveOfAShardOfWhichOnlyTheTargetAnswers() {
+  void keepsTheMoveOfAShardOfWhichOnlyTheTargetAnswers() {
     SimulatedCluster cluster = startStalledMove();
     List.of(1, 2, 3, 6).forEach(nodeId -> getNode(cluster, nodeId).kill());
     cluster.getScheduler().advanceTime(Duration.ofSeconds(15));
 
     getNode(cluster, 6).start();
 
-    cluster.waitUntil("the cancellation", () -> findMove(cluster).orElseThrow().isCancelled());
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(25));
+    assertThat(findMove(cluster)).map(ReplicaMove::isCancelled).contains(false);
   }
 
   @Test
@@ -109,9 +112,6 @@ class StalledMoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "until the source is down, its reply counts as proof that the shard has no leader",
-      withExceptions = AssertionError.class)
   void keepsTheMoveOfAShardOfWhichOnlyTheIsolatedSourceAnswers() {
     assertMoveSurvivesIsolatedSource(/* isSourceDown= */ false);
   }
@@ -140,9 +140,6 @@ class StalledMoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no leader reports the target as down, and no member answers the probe",
-      withExceptions = AssertionError.class)
   void drainsBesideMovesOfWhichNoMemberRuns() {
     assertDrainEndsBesideDeadTarget(List.of(1, 2, 3, 10));
   }
@@ -169,33 +166,49 @@ class StalledMoveTest {
 
   @Test
   void keepsBalancingMovesBesideADrainWhoseTargetLacksSpace() {
-    assertBalancingMovesSurviveRetry(startRefusedDrain());
+    assertBalancingMovesSurvive(startRefusedDrain(), () -> {});
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the next metadata leader does not know that the drain's target has refused replicas",
-      withExceptions = AssertionError.class)
   void keepsBalancingMovesIfTheMetadataLeaderChangesAfterARefusal() {
-    assertBalancingMovesSurviveRetry(
-        startRefusedDrain(/* refusalDelays= */ List.of(Duration.ZERO)));
+    SimulatedCluster cluster = startRefusedDrain();
+    SimulatedNode leader = cluster.findLeader(ClusterMap.METADATA_SHARD_ID).orElseThrow();
+    assertBalancingMovesSurvive(
+        cluster,
+        () -> {
+          leader.getLoops().getFirst().getProcess().pause(Duration.ofSeconds(1));
+          cluster.waitUntil(
+              "another metadata leader",
+              () ->
+                  cluster.getNodes().stream()
+                      .anyMatch(
+                          node ->
+                              !node.equals(leader)
+                                  && node.getReplicas().stream()
+                                      .anyMatch(
+                                          replica ->
+                                              replica.shardId() == ClusterMap.METADATA_SHARD_ID
+                                                  && replica.role() == ReplicaStatus.Role.LEADER)));
+        });
   }
 
-  private static void assertBalancingMovesSurviveRetry(SimulatedCluster cluster) {
+  private static void assertBalancingMovesSurvive(SimulatedCluster cluster, Runnable fault) {
     List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
 
-    waitForEndOfRefusal(cluster);
+    fault.run();
+
+    waitForReports(cluster);
 
     assertThat(cluster.findLatestMap().orElseThrow().listHostedShards(5)).containsAll(shards);
   }
 
   @Test
-  void cancelsBalancingMovesIfARefusedDrainIsRequestedAgain() {
+  void cancelsBalancingMovesOnceTheTargetOfADrainHasSpace() {
     SimulatedCluster cluster = startRefusedDrain();
     List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
 
-    drainNode(cluster, 1);
-    waitForEndOfRefusal(cluster);
+    setFreeBytes(getNode(cluster, 4), DISK_BYTES);
+    waitForReports(cluster);
 
     assertThat(shards).anyMatch(shard -> hasShardChanged(cluster, shard));
   }
@@ -207,7 +220,8 @@ class StalledMoveTest {
 
     getNode(cluster, 1).kill();
     sendRequest(cluster, new Request.ReportNodeHealth(1, /* isDown= */ true));
-    waitForEndOfRefusal(cluster);
+    setFreeBytes(getNode(cluster, 4), DISK_BYTES);
+    waitForReports(cluster);
 
     assertThat(shards).anyMatch(shard -> hasShardChanged(cluster, shard));
   }
@@ -217,25 +231,25 @@ class StalledMoveTest {
         > shard.generation();
   }
 
-  /** A node repeats its refusal, which thereby reaches the next metadata leader too. */
-  private static SimulatedCluster startRefusedDrain() {
-    return startRefusedDrain(Collections.nCopies(5, Duration.ofSeconds(2)));
+  private static void setFreeBytes(SimulatedNode node, long freeBytes) {
+    node.getDisk()
+        .engines()
+        .forEach(engine -> engine.setDiskSpace(new DiskSpace(freeBytes, DISK_BYTES)));
   }
 
   /**
-   * Node 4 refuses the replicas of the draining node 1, and node 5 is the target of balancing
-   * moves.
+   * Node 4 has no space for the replicas of the draining node 1, and node 5 is the target of
+   * balancing moves.
    */
-  private static SimulatedCluster startRefusedDrain(List<Duration> refusalDelays) {
+  private static SimulatedCluster startRefusedDrain() {
     SimulatedCluster cluster =
         SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(3, 12));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
-    addNodeWithEndlessCopies(cluster, getNode(cluster, 1).getConfig().zone());
+    setFreeBytes(cluster.addNode(getNode(cluster, 1).getConfig().zone(), 1), DISK_BYTES / 6);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
     drainNode(cluster, 1);
-    for (Duration delay : refusalDelays) {
-      cluster.getScheduler().advanceTime(delay);
-      sendRequest(cluster, new Request.RefuseReplicas(4));
-    }
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+
     addNodeWithEndlessCopies(cluster, getNode(cluster, 3).getConfig().zone());
     for (int stepCount = 0; stepCount < 6000 && listShardIds(cluster, 5).isEmpty(); stepCount++) {
       cluster.getScheduler().advanceTime(Duration.ofMillis(10));
@@ -244,10 +258,8 @@ class StalledMoveTest {
     return cluster;
   }
 
-  private static void waitForEndOfRefusal(SimulatedCluster cluster) {
-    cluster
-        .getScheduler()
-        .advanceTime(Duration.ofSeconds(2 * Request.RefuseReplicas.VALIDITY_SECONDS));
+  private static void waitForReports(SimulatedCluster cluster) {
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(2 * Request.ReportNode.VALIDITY_SECONDS));
   }
 
   private static void addNodeWithEndlessCopies(SimulatedCluster cluster, String zone) {

@@ -46,6 +46,8 @@ final class NodeCollector {
           CounterNames.DISK_FREE_BYTES,
           CounterNames.DISK_SIZE_BYTES,
           CounterNames.DISK_RESERVE_BYTES,
+          CounterNames.DISK_SPARE_BYTES,
+          CounterNames.REFUSING_LOOPS,
           CounterNames.COLD_REPLICAS,
           CounterNames.LAGGING_LEADERS,
           CounterNames.SCHEDULING_DELAY_MICROS,
@@ -152,12 +154,14 @@ final class NodeCollector {
             });
     Map<Labels, Integer> leaderFlags = new HashMap<>();
     Map<Labels, Integer> commitFlags = new HashMap<>();
+    Map<Labels, Long> replicaBytes = new HashMap<>();
     long undecidedCount = 0;
     long maxUndecidedMillis = 0;
     for (ReplicaStatus replica : snapshot.status().replicas()) {
       boolean isLeader = replica.role() == ReplicaStatus.Role.LEADER;
       leaderFlags.put(createShardLabels(replica.shardId()), isLeader ? 1 : 0);
       commitFlags.put(createShardLabels(replica.shardId()), replica.isCommitting() ? 1 : 0);
+      replicaBytes.put(createShardLabels(replica.shardId()), replica.sizeBytes());
       undecidedCount += isLeader ? replica.undecidedCount() : 0;
       maxUndecidedMillis = Math.max(maxUndecidedMillis, replica.maxUndecidedMillis());
     }
@@ -166,6 +170,7 @@ final class NodeCollector {
     metrics.addGauges("replica_leader", "1 if the replica serves as the leader.", leaderFlags);
     metrics.addGauges(
         "replica_committing", "1 if the replica leads, and its shard commits.", commitFlags);
+    metrics.addGauges("replica_bytes", "Estimated size of the replica on disk.", replicaBytes);
     metrics.addGauges("shard_replicas", "Replicas of the shard in the cluster map.", replicaCounts);
     metrics.addGauge(
         "undecided_votes", "Undecided votes of the node's leaders.", (double) undecidedCount);
@@ -303,9 +308,16 @@ final class NodeCollector {
         "Age of the oldest of these pins.",
         pins.isEmpty() ? 0 : pins.getFirst().ageMillis() / 1e3);
     Map.of(
-            CounterNames.DISK_RESERVE_BYTES, "Free space below which the node has pins ended.",
-            CounterNames.CLIENT_CONNECTIONS, "Open connections of clients.",
-            CounterNames.MAX_CLIENT_CONNECTIONS, "Limit of the connections of clients.")
+            CounterNames.DISK_RESERVE_BYTES,
+            "Free space below which the node has pins ended.",
+            CounterNames.DISK_SPARE_BYTES,
+            "Disk space that new replicas may take.",
+            CounterNames.REFUSING_LOOPS,
+            "Event loops that cannot store new replicas.",
+            CounterNames.CLIENT_CONNECTIONS,
+            "Open connections of clients.",
+            CounterNames.MAX_CLIENT_CONNECTIONS,
+            "Limit of the connections of clients.")
         .forEach(
             (name, help) ->
                 metrics.addGauge(name, help, (double) status.counters().getOrDefault(name, 0L)));

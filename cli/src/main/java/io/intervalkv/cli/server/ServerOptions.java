@@ -121,7 +121,7 @@ final class ServerOptions {
       names = "--snapshot-mib-per-second",
       paramLabel = "MIB",
       description =
-          "Rate of each replica copy that this node sends, for a move or a rebuild. Default: ${DEFAULT-VALUE}.")
+          "Highest rate of each repair, move or catch-up of a replica. Default: ${DEFAULT-VALUE}.")
   int snapshotMebibytesPerSecond =
       (int) (MembershipSettings.DEFAULT.snapshotBytesPerSecond() >> 20);
 

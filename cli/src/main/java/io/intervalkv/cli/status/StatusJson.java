@@ -108,6 +108,7 @@ final class StatusJson {
     fields.addProperty("serving", shard.isServing());
     fields.addProperty("healthy_replica_count", shard.healthyReplicaCount());
     fields.addProperty("replica_count", shard.replicaCount());
+    fields.addProperty("size_bytes", shard.sizeBytes());
     return fields;
   }
 }

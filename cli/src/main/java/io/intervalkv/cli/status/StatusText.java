@@ -12,6 +12,7 @@ import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.CounterNames;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
 final class StatusText {
   private static final int MAX_LISTED_NODE_COUNT = 12;
   private static final int MAX_FINDINGS_PER_KIND = 3;
+
+  private static final long MIN_SHOWN_SHARD_BYTES = 1 << 20;
 
   private StatusText() {}
 
@@ -46,6 +49,14 @@ final class StatusText {
             (kind, findings) ->
                 addFindings(
                     lines, kind.isProblem ? "problem: " : "warning: ", findings, isVerbose));
+    List<Long> shardSizes = status.getShardHealth().stream().map(ShardHealth::sizeBytes).toList();
+    long maxShardBytes = Collections.max(shardSizes);
+    if (maxShardBytes >= MIN_SHOWN_SHARD_BYTES) {
+      lines.add(
+          "data %,d MiB before replication, the largest shard %,d MiB"
+              .formatted(
+                  shardSizes.stream().mapToLong(Long::longValue).sum() >> 20, maxShardBytes >> 20));
+    }
     List<PinDetails> pins = status.pins();
     if (!pins.isEmpty()) {
       lines.add(

@@ -83,6 +83,7 @@ class NodeChangeTest {
                         1,
                         0,
                         0,
+                        /* sizeBytes= */ 0,
                         List.of(),
                         null))
             .toList();

@@ -243,6 +243,7 @@ class StatusTextTest {
                 1,
                 0,
                 0,
+                /* sizeBytes= */ 0,
                 List.of(),
                 null));
       }

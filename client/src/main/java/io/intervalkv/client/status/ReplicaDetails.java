@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param undecidedCount votes in the applied log that have no decision
  * @param maxUndecidedMillis the longest time from a vote to its decision, or to now, among votes
  *     that were undecided on this replica in the last 5 seconds; 0 unless it is the leader
+ * @param sizeBytes an estimate of its rows and outcomes on disk, up to 10 seconds old
  * @param contendedKeys the most contended keys, in descending order; empty unless it is the leader
  * @param restoreLock null unless a restore locks the shard
  */
@@ -23,6 +24,7 @@ public record ReplicaDetails(
     long appliedIndex,
     int undecidedCount,
     long maxUndecidedMillis,
+    long sizeBytes,
     List<KeyContention> contendedKeys,
     @Nullable RestoreDetails restoreLock) {
   /** What a replica contributes to its shard. */

@@ -71,6 +71,12 @@ public final class CounterNames {
   /** Not a total: the free space below which the node has the pins of its shards ended. */
   public static final String DISK_RESERVE_BYTES = "disk_reserve_bytes";
 
+  /** Not a total: the disk space that new replicas may take. */
+  public static final String DISK_SPARE_BYTES = "disk_spare_bytes";
+
+  /** Not a total: the loops that cannot continue to store new replicas. */
+  public static final String REFUSING_LOOPS = "refusing_loops";
+
   /** Not a total: the logs and state databases with known damage that is not repaired yet. */
   public static final String DAMAGED_STORES = "damaged_stores";
 

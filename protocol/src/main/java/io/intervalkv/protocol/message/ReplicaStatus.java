@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param undecidedCount votes in the applied log that have no decision
  * @param maxUndecidedMillis the longest time from a vote to its decision, or to now, among votes
  *     that were undecided on this replica in the last 5 seconds; 0 unless it is the leader
+ * @param sizeBytes an estimate of its rows and outcomes on disk, up to 10 seconds old
  * @param contendedKeys the most contended keys, in descending order; empty unless it is the leader
  * @param restoreLock the applied restore record, if that locks the shard
  */
@@ -26,6 +27,7 @@ public record ReplicaStatus(
     long appliedIndex,
     int undecidedCount,
     long maxUndecidedMillis,
+    long sizeBytes,
     List<ContendedKey> contendedKeys,
     @Nullable RestoreRecord restoreLock)
     implements Encodable {
@@ -63,6 +65,7 @@ public record ReplicaStatus(
         appliedIndex,
         undecidedCount,
         maxUndecidedMillis,
+        sizeBytes,
         List.of(),
         restoreLock == null ? null : restoreLock.withoutOwnerAndBackup());
   }
@@ -77,6 +80,7 @@ public record ReplicaStatus(
     writer.writeVarLong(appliedIndex);
     writer.writeVarLong(undecidedCount);
     writer.writeVarLong(maxUndecidedMillis);
+    writer.writeVarLong(sizeBytes);
     writer.writeList(contendedKeys);
     writer.writeNullable(restoreLock);
   }
@@ -90,6 +94,7 @@ public record ReplicaStatus(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
+        reader.readVarLong(),
         reader.readVarLong(),
         reader.readList(ContendedKey::decode),
         reader.readNullable(RestoreRecord::decode));

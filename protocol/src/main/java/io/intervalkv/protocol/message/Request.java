@@ -483,16 +483,41 @@ public sealed interface Request extends Encodable {
   }
 
   /**
-   * From a node that cannot store a new replica, repeatedly; answered with {@link Reply.MapReply}.
-   * For {@link #VALIDITY_SECONDS}, the moves to it are cancelled and none starts.
+   * From each node, periodically, for the planner; answered with a {@link Reply.VersionReply} that
+   * holds the epoch of the map.
+   *
+   * @param isRefusing whether it cannot continue to store new replicas, so that their moves end
+   * @param spareBytes the disk space that new replicas may take
+   * @param ledShards the shards that it serves as the leader
    */
-  record RefuseReplicas(int nodeId) implements MembershipRequest {
+  record ReportNode(int nodeId, boolean isRefusing, long spareBytes, List<ShardSize> ledShards)
+      implements MembershipRequest {
+    /** Four intervals of a node that refuses replicas, or takes part in a move. */
     public static final long VALIDITY_SECONDS = 8;
+
+    /**
+     * Returns the validity for other nodes, which bounds the total rate in a cluster of any size.
+     */
+    public static long computeIdleValiditySeconds(int nodeCount) {
+      return Math.max(VALIDITY_SECONDS, 4L * nodeCount);
+    }
+
+    /** The estimated size of one replica. */
+    public record ShardSize(int shardId, long sizeBytes) implements Encodable {
+      @Override
+      public void encode(BinaryWriter writer) {
+        writer.writeVarLong(shardId);
+        writer.writeVarLong(sizeBytes);
+      }
+    }
 
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(38);
       writer.writeVarLong(nodeId);
+      writer.writeBoolean(isRefusing);
+      writer.writeVarLong(spareBytes);
+      writer.writeList(ledShards);
     }
   }
 

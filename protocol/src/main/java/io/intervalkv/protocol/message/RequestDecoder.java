@@ -82,7 +82,15 @@ final class RequestDecoder {
       case 36 ->
           new Request.ReportMove(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
       case 37 -> new Request.RaiseLoopCount(reader.readVarInt(), reader.readVarInt());
-      case 38 -> new Request.RefuseReplicas(reader.readVarInt());
+      case 38 ->
+          new Request.ReportNode(
+              reader.readVarInt(),
+              reader.readBoolean(),
+              reader.readVarLong(),
+              reader.readList(
+                  element ->
+                      new Request.ReportNode.ShardSize(
+                          element.readVarInt(), element.readVarLong())));
       case 40 -> new Request.ConfirmDisk(reader.readBoolean());
       default -> throw new MalformedDataException("unknown request type " + type);
     };

@@ -52,7 +52,12 @@ public final class FrameGenerator {
                 generateInt(), selectConstant(NodeState.values()), random.nextLong()),
             new Request.AddNode(generateMap().getNode(1), random.nextLong()),
             new Request.ReportNodeHealth(generateInt(), random.nextBoolean()),
-            new Request.RefuseReplicas(generateInt()),
+            new Request.ReportNode(
+                generateInt(),
+                random.nextBoolean(),
+                generateLong(),
+                generateList(
+                    () -> new Request.ReportNode.ShardSize(generateInt(), generateLong()))),
             new Request.RaiseLoopCount(generateInt(), generateInt()),
             new Request.ReportMove(generateInt(), generateLong(), random.nextBoolean()),
             new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),
@@ -214,6 +219,7 @@ public final class FrameGenerator {
         generateLong(),
         generateLong(),
         generateInt(),
+        generateLong(),
         generateLong(),
         generateList(() -> new ContendedKey(generateKey(), generateLong())),
         random.nextBoolean() ? generateRestoreRecord() : null);

@@ -2,12 +2,12 @@ package io.intervalkv.server.metadata;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
-import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
+import io.intervalkv.server.placement.ClusterCondition;
 import io.intervalkv.server.placement.MapDraft;
 import io.intervalkv.server.placement.MembershipChanges;
 import io.intervalkv.server.placement.PlacementPlanner;
@@ -17,7 +17,6 @@ import io.intervalkv.server.statemachine.Proposer;
 import io.intervalkv.server.statemachine.Responder;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +39,8 @@ final class MapEditor {
   /** A node that only a broken link has made appear down reports back within this time. */
   private static final long REPORT_BACK_SECONDS = 3;
 
+  private static final long CONDITION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private record PendingRequest(Request.MembershipRequest request, Responder responder) {}
 
   /**
@@ -54,26 +55,17 @@ final class MapEditor {
   private final Proposer proposer;
 
   private final NonceTable nonces;
-  private final LeaderProbe leaderProbe;
+  private final NodeReports reports;
   private ClusterMap committedMap;
   private List<PendingRequest> waitingRequests = new ArrayList<>();
 
-  /**
-   * The end of each valid {@link Request.RefuseReplicas}, which a node repeats to the next leader.
-   */
-  private final Map<Integer, Long> refusalEndNanosByNodeId = new HashMap<>();
+  private ClusterCondition condition = ClusterCondition.UNKNOWN;
 
   /** The end of the time in which a node that is down may report back. */
   private final Map<Integer, Long> graceEndNanosByNodeId = new HashMap<>();
 
-  /** The next plan cancels their moves, which would block those of other shards. */
-  private List<ShardInfo> leaderlessShards = new ArrayList<>();
-
-  /** Whether one of the three fields above has changed since the start of the last plan. */
+  /** Whether one of the two fields above has changed since the start of the last plan. */
   private boolean hasInputChanged;
-
-  /** The nodes that have refused replicas since the last {@link Request.SetNodeState}. */
-  private final Set<Integer> retriedTargetIds = new HashSet<>();
 
   /** Answers the requests of the entry in flight, if there is one. */
   private @Nullable Runnable commitTask;
@@ -97,33 +89,30 @@ final class MapEditor {
     this.nonces = new NonceTable(loop.getRandom(), /* slotCount= */ 1);
     this.committedMap = map;
     this.nextEpochNanos = loop.getMonotonicNanos();
-    this.leaderProbe = new LeaderProbe(context, loop, this::handleLeaderlessShard);
-    leaderProbe.applyMap(map);
+    this.reports = new NodeReports(loop.getMonotonicNanos());
+    loop.schedule(CONDITION_INTERVAL_NANOS, this::updateCondition);
     schedulePlan();
     // The map does not store when the previous leader marked a node as down.
     map.getNodes().stream()
         .filter(NodeInfo::isDown)
-        .forEach(node -> startPeriod(graceEndNanosByNodeId, node.nodeId(), REPORT_BACK_SECONDS));
+        .forEach(node -> startGracePeriod(node.nodeId()));
   }
 
   void handleRequest(Request.MembershipRequest request, Responder responder) {
     if (request instanceof Request.Guarded guarded && !nonces.admitRequest(0, guarded, responder)) {
       return;
     }
-    if (request instanceof Request.RefuseReplicas refusal) {
-      startPeriod(
-          refusalEndNanosByNodeId, refusal.nodeId(), Request.RefuseReplicas.VALIDITY_SECONDS);
-      retriedTargetIds.add(refusal.nodeId());
-      responder.sendReply(new Reply.MapReply(committedMap));
+    if (request instanceof Request.ReportNode report) {
+      reports.recordReport(report, loop.getMonotonicNanos());
+      responder.sendReply(new Reply.VersionReply(committedMap.getEpoch()));
       return;
     }
     if (request instanceof Request.ReportNodeHealth report && report.isDown()) {
-      startPeriod(graceEndNanosByNodeId, report.nodeId(), REPORT_BACK_SECONDS);
+      startGracePeriod(report.nodeId());
     }
     // Only a change of state can be undone: by an earlier one, or by the join of a removed node.
     if (request instanceof Request.SetNodeState) {
       nonces.recordChange(0);
-      retriedTargetIds.clear();
     }
     waitingRequests.add(new PendingRequest(request, responder));
     if (!isBusy) {
@@ -142,28 +131,32 @@ final class MapEditor {
 
   void stop() {
     loop.close();
-    leaderProbe.stop();
   }
 
-  private void startPeriod(Map<Integer, Long> endNanosByNodeId, int nodeId, long durationSeconds) {
-    long durationNanos = TimeUnit.SECONDS.toNanos(durationSeconds);
+  private void startGracePeriod(int nodeId) {
+    long durationNanos = TimeUnit.SECONDS.toNanos(REPORT_BACK_SECONDS);
     long endNanos = loop.getMonotonicNanos() + durationNanos;
-    if (endNanosByNodeId.put(nodeId, endNanos) == null) {
+    if (graceEndNanosByNodeId.put(nodeId, endNanos) == null) {
       handleInputChange();
     }
     loop.schedule(
         durationNanos,
         () -> {
-          if (endNanosByNodeId.remove(nodeId, endNanos)) {
+          if (graceEndNanosByNodeId.remove(nodeId, endNanos)) {
             handleInputChange();
           }
         });
   }
 
-  private void handleLeaderlessShard(ShardInfo shard) {
-    LOGGER.info("No leader of shard {} answers, so its move is cancelled", shard.shardId());
-    leaderlessShards.add(shard);
-    handleInputChange();
+  private void updateCondition() {
+    ClusterCondition newCondition =
+        reports.computeCondition(
+            committedMap, settings.maxMovesPerNode(), loop.getMonotonicNanos());
+    if (!newCondition.equals(condition)) {
+      condition = newCondition;
+      handleInputChange();
+    }
+    loop.schedule(CONDITION_INTERVAL_NANOS, this::updateCondition);
   }
 
   private void handleInputChange() {
@@ -182,41 +175,38 @@ final class MapEditor {
     ClusterMap base = committedMap;
     List<PendingRequest> requests = waitingRequests;
     waitingRequests = new ArrayList<>();
-    Set<Integer> refusingNodeIds = Set.copyOf(refusalEndNanosByNodeId.keySet());
-    Set<Integer> retriedNodeIds = Set.copyOf(retriedTargetIds);
+    ClusterCondition reported =
+        reports.computeCondition(base, settings.maxMovesPerNode(), loop.getMonotonicNanos());
+    condition = reported;
     Set<Integer> gracePeriodNodeIds = Set.copyOf(graceEndNanosByNodeId.keySet());
-    List<ShardInfo> stalledShards = leaderlessShards;
-    leaderlessShards = new ArrayList<>();
+
     hasInputChanged = false;
     executor.submit(
-        () ->
-            computePlan(
-                base, requests, refusingNodeIds, retriedNodeIds, gracePeriodNodeIds, stalledShards),
+        () -> computePlan(base, requests, reported, gracePeriodNodeIds),
         plan -> proposePlan(plan, requests));
   }
 
   private Plan computePlan(
       ClusterMap base,
       List<PendingRequest> requests,
-      Set<Integer> refusingNodeIds,
-      Set<Integer> retriedNodeIds,
-      Set<Integer> gracePeriodNodeIds,
-      List<ShardInfo> stalledShards) {
+      ClusterCondition reported,
+      Set<Integer> gracePeriodNodeIds) {
     MapDraft draft = new MapDraft(base);
     List<Optional<String>> refusals = new ArrayList<>();
     for (PendingRequest pending : requests) {
       refusals.add(Optional.ofNullable(MembershipChanges.applyRequest(draft, pending.request)));
     }
-    stalledShards.forEach(draft::cancelMove);
+
     Set<Integer> excludedNodeIds =
         draft.listNodes().stream()
             .filter(
                 node ->
-                    (node.isDown() ? gracePeriodNodeIds : refusingNodeIds).contains(node.nodeId()))
+                    (node.isDown() ? gracePeriodNodeIds : reported.refusingNodeIds())
+                        .contains(node.nodeId()))
             .map(NodeInfo::nodeId)
             .collect(Collectors.toSet());
     PlacementPlanner.planChanges(
-        draft, settings.maxMovesPerNode(), excludedNodeIds, retriedNodeIds);
+        draft, settings.maxMovesPerNode(), reported.withRefusingNodes(excludedNodeIds));
     ClusterMap map = draft.buildMap();
     return new Plan(
         map, map.getEpoch() > base.getEpoch() ? map.encodeToBytes() : EMPTY_COMMAND, refusals);
@@ -241,7 +231,6 @@ final class MapEditor {
       context.countEvent("map_epochs_committed");
       logNodeChanges(plan.map);
       committedMap = plan.map;
-      leaderProbe.applyMap(committedMap);
     }
     isBusy = false;
     if (isChanged || hasInputChanged || !waitingRequests.isEmpty()) {

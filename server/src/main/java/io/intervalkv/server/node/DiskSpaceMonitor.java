@@ -3,6 +3,7 @@ package io.intervalkv.server.node;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.replica.ReplicaDriver;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
  * keeping old versions. See journal/pins-and-disk-space.md.
  */
 final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
+
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpaceMonitor.class);
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int RATE_SAMPLE_COUNT = 4;
@@ -45,6 +47,7 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
   private long unsampledBytes;
   private long sampleNanos;
   private long reserveBytes;
+  private long spareBytes;
   private @Nullable DiskSpace lastSpace;
   private long urgentUntilNanos = Long.MIN_VALUE;
   private boolean isReclamationUrgent;
@@ -106,6 +109,7 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
       counters.putIfAbsent(CounterNames.DISK_FREE_BYTES, lastSpace.freeBytes());
       counters.putIfAbsent(CounterNames.DISK_SIZE_BYTES, lastSpace.sizeBytes());
       counters.putIfAbsent(CounterNames.DISK_RESERVE_BYTES, reserveBytes);
+      counters.putIfAbsent(CounterNames.DISK_SPARE_BYTES, Math.max(0, spareBytes));
     }
   }
 
@@ -130,11 +134,12 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
     reserveBytes = computeReserveBytes(space.sizeBytes(), loopCount, bytesPerSecond);
     // The chunks in memtables do not use the disk yet.
     long unflushedBytes = Math.min(loopCount * MIN_LOOP_BYTES, space.sizeBytes() / 8);
+    spareBytes = space.freeBytes() - reserveBytes - unflushedBytes;
     // A repair restores the fault tolerance of its shard, so it may use a part of the reserve.
     environment
         .getCopySpaceBudget()
         .setRemainingBytes(
-            (space.freeBytes() - reserveBytes - unflushedBytes) / loopCount,
+            spareBytes / loopCount,
             (space.freeBytes() - reserveBytes / 4 * 3) / loopCount,
             (space.freeBytes() - reserveBytes / 4) / loopCount);
     if (space.freeBytes() >= reserveBytes) {
@@ -162,8 +167,11 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
 
   /** Such a target of a move refuses its copy, so the end of a pin would free nothing here. */
   private boolean isEmptyTarget(ReplicaDriver replica) {
-    return !replica.getShard().replicas().contains(environment.getEndpoint())
-        && replica.getStatus().appliedIndex() == 0;
+    if (replica.getShard().replicas().contains(environment.getEndpoint())) {
+      return false;
+    }
+    ReplicaStatus status = replica.getStatus();
+    return status.appliedIndex() == 0 || status.role() == ReplicaStatus.Role.RECOVERING;
   }
 
   @Override

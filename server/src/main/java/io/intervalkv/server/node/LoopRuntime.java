@@ -65,7 +65,7 @@ final class LoopRuntime
   private final HostedReplicas hostedReplicas;
   private final List<ReplicaDriver> replicas;
   private final HealthReporter healthReporter;
-  private final RefusalReporter refusalReporter;
+
   private final DamageMonitor damageMonitor;
   private final DiskSpaceMonitor diskSpaceMonitor;
   private final Map<String, long[]> counters = new HashMap<>();
@@ -142,12 +142,6 @@ final class LoopRuntime
             Endpoints.getNodeId(endpoint),
             () -> restartCheck.getUncheckedCount() == 0 && storage.hasCompleteStates(),
             copySpaceBudget::isExhaustedAfterChunk);
-    this.refusalReporter =
-        new RefusalReporter(
-            this,
-            storage,
-            tuning.membership().rebuildDelay(),
-            () -> damageMonitor.isStateDamaged() && hostedReplicas.hasBlockingDeletion());
     router.setMapListener(node::offerMap);
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }
@@ -168,6 +162,17 @@ final class LoopRuntime
     damageMonitor.reportLostLogs(shardIds -> restartCheck.start(lostShardIds, shardIds));
     peerMonitor.getTickTimer().start();
     diskSpaceMonitor.measureDisk();
+    storage.measureReplicas(loop);
+    if (Endpoints.getLoopIndex(endpoint) == 0) {
+      new NodeReporter(this, this::collectNodeStatus).scheduleReport();
+    }
+  }
+
+  /** Such a node still answers its peers, and so is not marked as down. */
+  private boolean isRefusingReplicas() {
+    return storage.getWriteStallNanos() > tuning.membership().rebuildDelay().toNanos()
+        || (damageMonitor.isStateDamaged() && hostedReplicas.hasBlockingDeletion())
+        || copySpaceBudget.isRefusing(loop.getMonotonicNanos());
   }
 
   private void tick() {
@@ -185,7 +190,8 @@ final class LoopRuntime
     participantMonitor.setFollowerBudgetBytes(followerBudgetBytes);
     peerMonitor.tick(nowNanos);
     LoopHealth health = peerMonitor.getHealth();
-    repairPacer.recordDelay(Math.max(health.getMeanStorageNanos(), health.getMeanLatenessNanos()), isOverloaded);
+    repairPacer.recordDelay(
+        Math.max(health.getMeanStorageNanos(), health.getMeanLatenessNanos()), isOverloaded);
 
     sampler.tick(nowNanos);
     restartCheck.tick(nowNanos);
@@ -198,7 +204,7 @@ final class LoopRuntime
     }
 
     healthReporter.tick(nowNanos);
-    refusalReporter.tick(nowNanos);
+
     damageMonitor.tick(nowNanos);
     storage.flushIfRequired(
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
@@ -286,6 +292,7 @@ final class LoopRuntime
         .put(
             CounterNames.SCHEDULING_DELAY_MICROS,
             (long) node.healthMonitor.getLocalHealth().schedulingMicros());
+    status.counters().merge(CounterNames.REFUSING_LOOPS, isRefusingReplicas() ? 1L : 0L, Long::sum);
     diskSpaceMonitor.addCounters(status.counters());
     damageMonitor.addCounters(status.counters());
     counters.forEach((name, count) -> status.counters().merge(name, count[0], Long::sum));

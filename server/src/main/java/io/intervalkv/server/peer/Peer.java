@@ -245,7 +245,9 @@ public final class Peer {
 
   /** Returns the part of {@link #getPeakDelayNanos} that the link to the peer does not explain. */
   public long getPeakLocalDelayNanos() {
-    return peakDelayNanos - FailureDetectionSettings.computeLinkDelayNanos(detector.getDelays().getSustainedRoundTripNanos());
+    return peakDelayNanos
+        - FailureDetectionSettings.computeLinkDelayNanos(
+            detector.getDelays().getSustainedRoundTripNanos());
   }
 
   public NodeHealth getNodeHealth() {

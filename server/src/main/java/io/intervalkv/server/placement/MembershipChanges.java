@@ -18,7 +18,7 @@ public final class MembershipChanges {
   /** Returns null, or the reason why {@code request} is refused and has no effect. */
   public static @Nullable String applyRequest(MapDraft draft, Request.MembershipRequest request) {
     switch (request) {
-      case Request.ListNodes _, Request.RefuseReplicas _ -> {}
+      case Request.ListNodes _, Request.ReportNode _ -> {}
       case Request.SetNodeState change -> {
         return setNodeState(draft, change.nodeId(), change.state());
       }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.placement;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.ReplicaMove;
@@ -23,26 +24,25 @@ final class MovePlanner {
 
   private final MapDraft draft;
   private final int maxMovesPerNode;
+  private final ClusterCondition condition;
   private final Layout layout;
   private final List<RunningMove> runningMoves = new ArrayList<>();
 
-  MovePlanner(MapDraft draft, int maxMovesPerNode) {
+  MovePlanner(MapDraft draft, int maxMovesPerNode, ClusterCondition condition) {
+    this.condition = condition;
     this.draft = draft;
     this.maxMovesPerNode = maxMovesPerNode;
     this.layout = new Layout(draft);
   }
 
-  void startMoves(
-      Predicate<NodeInfo> isValidSource,
-      Predicate<NodeInfo> isValidTarget,
-      Set<Integer> retriedTargetIds) {
+  void startMoves(Predicate<NodeInfo> isValidSource, Predicate<NodeInfo> isValidTarget) {
     draft.listShards().forEach(this::countMove);
     Set<Integer> visitedShardIds = new HashSet<>();
     for (Step step : GoalPlanner.listSteps(draft, isValidTarget)) {
       ShardInfo shard = Objects.requireNonNull(draft.findShard(step.shardId()));
       // The later steps of a shard assume that its first has ended.
       if (!visitedShardIds.add(step.shardId())
-          || !draft.hasMajority(shard)
+          || !canProgress(shard)
           || !isValidSource.test(draft.getHost(step.source()))
           || !isValidTarget.test(step.target())) {
         continue;
@@ -55,12 +55,14 @@ final class MovePlanner {
           List.of(
               move -> move.targetId == step.target().nodeId(),
               move -> move.senderId == senderId && !source.isDown());
-if (source.isDown()
-          || (!source.isAvailable() && !retriedTargetIds.contains(step.target().nodeId()))) {
+      if (source.isDown()
+          || (!source.isAvailable()
+              && condition.capacitiesByNodeId().containsKey(step.target().nodeId()))) {
         preemptBalancingMoves(shard, limits);
       }
       if (shard.move() == null
           && limits.stream().noneMatch(this::isExhausted)
+          && hasSpace(step.target().nodeId())
           && isImprovement(step)) {
         ShardInfo moving =
             shard.withMove(new ReplicaMove(step.source(), step.getTargetEndpoint(), false));
@@ -100,8 +102,8 @@ if (source.isDown()
 
   private void countMove(ShardInfo shard) {
     ReplicaMove move = shard.move();
-    // The move of a shard without a majority makes no progress, and must not block others.
-    if (move != null && !move.isCancelled() && draft.hasMajority(shard)) {
+    // A move without progress must not block others.
+    if (move != null && !move.isCancelled() && canProgress(shard)) {
       runningMoves.add(
           new RunningMove(
               shard,
@@ -109,6 +111,24 @@ if (source.isDown()
               Endpoints.getNodeId(move.target()),
               draft.getHost(move.source()).isAvailable()));
     }
+  }
+
+  private boolean canProgress(ShardInfo shard) {
+    return draft.hasMajority(shard) && !condition.stalledShardIds().contains(shard.shardId());
+  }
+
+  /**
+   * Counts each running copy of a data shard whole, so a further one may wait until those have
+   * ended.
+   */
+  private boolean hasSpace(int targetId) {
+    return runningMoves.stream()
+            .filter(
+                move ->
+                    move.targetId == targetId
+                        && move.shard.shardId() != ClusterMap.METADATA_SHARD_ID)
+            .count()
+        < condition.getCapacity(targetId);
   }
 
   /** Returns the node that probably leads the shard. */

@@ -16,32 +16,24 @@ import java.util.function.Predicate;
 public final class PlacementPlanner {
   private PlacementPlanner() {}
 
-  /** Plans for a cluster in which no node refuses replicas. */
+  /** Plans for a cluster from which no node has reported. */
   public static void planChanges(MapDraft draft, int maxMovesPerNode) {
-    planChanges(draft, maxMovesPerNode, Set.of(), Set.of());
+    planChanges(draft, maxMovesPerNode, ClusterCondition.UNKNOWN);
   }
 
-  /**
-   * Cancels and starts moves, drops nodes whose removal is complete, and balances the leaders.
-   *
-   * @param refusingNodeIds the nodes that cannot be the target of a move at present. One that is
-   *     down may still report back, and so keeps its replicas and its incoming drains and rebuilds.
-   * @param retriedTargetIds the nodes that have refused replicas before. A drain into one cancels
-   *     no balancing move, because it may fail and start again indefinitely.
-   */
-  public static void planChanges(
-      MapDraft draft,
-      int maxMovesPerNode,
-      Set<Integer> refusingNodeIds,
-      Set<Integer> retriedTargetIds) {
+  /** Cancels and starts moves, drops nodes whose removal is complete, and balances the leaders. */
+  public static void planChanges(MapDraft draft, int maxMovesPerNode, ClusterCondition condition) {
+    Set<Integer> refusingNodeIds = condition.refusingNodeIds();
     Predicate<NodeInfo> isValidTarget =
         node -> node.isAvailable() && !refusingNodeIds.contains(node.nodeId());
     Predicate<NodeInfo> mayReportBack =
         node -> node.isDown() && refusingNodeIds.contains(node.nodeId());
     cancelMoves(draft, isValidTarget, mayReportBack);
     removeEmptyNodes(draft);
-    new MovePlanner(draft, maxMovesPerNode)
-        .startMoves(mayReportBack.negate(), isValidTarget, retriedTargetIds);
+    new MovePlanner(draft, maxMovesPerNode, condition)
+        .startMoves(
+            mayReportBack.negate(),
+            isValidTarget.and(node -> condition.getCapacity(node.nodeId()) > 0));
     List<ShardInfo> shards = draft.listShards();
     assignLeaders(draft, shards.subList(0, 1));
     assignLeaders(draft, shards.subList(1, shards.size()));

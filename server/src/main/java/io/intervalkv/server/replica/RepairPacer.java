@@ -44,7 +44,7 @@ public final class RepairPacer {
   private final long bytesPerSecond;
   private final Limit sendLimit;
   private final Limit receiveLimit;
-private long localDelayNanos;
+  private long localDelayNanos;
 
   /**
    * @param bytesPerSecond the rate of one stream
@@ -60,7 +60,9 @@ private long localDelayNanos;
     localDelayNanos = isOverloaded ? Long.MAX_VALUE : delayNanos;
   }
 
-  /** Accounts for log entries that reduce a member's lag, and returns the delay of the next ones. */
+  /**
+   * Accounts for log entries that reduce a member's lag, and returns the delay of the next ones.
+   */
   long paceCatchUp(Limit streamLimit, long sizeBytes, long receiverDelayNanos, long nowNanos) {
     long endNanos =
         Math.max(

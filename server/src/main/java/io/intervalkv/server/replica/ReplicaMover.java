@@ -221,7 +221,9 @@ final class ReplicaMover {
         Stream.concat(shard.listPlannedReplicas().stream(), raft.getMembership().voters().stream())
             .distinct()
             .filter(id -> id != raft.getMemberId())
-            .sorted(Comparator.comparing(this::avoidsLeadership).thenComparing(id -> id == raft.getMembership().joiningId()))
+            .sorted(
+                Comparator.comparing(this::avoidsLeadership)
+                    .thenComparing(id -> id == raft.getMembership().joiningId()))
             .toList();
     for (int rank = 0; rank < successorIds.size(); rank++) {
       int successorId = successorIds.get((transferCount + rank) % successorIds.size());

@@ -59,7 +59,7 @@ public final class AccessPolicy {
           Request.ReportLowDiskSpace _,
           Request.AddNode _,
           Request.ReportNodeHealth _,
-          Request.RefuseReplicas _,
+          Request.ReportNode _,
           Request.RaiseLoopCount _,
           Request.ReportMove _ ->
           AccessRole.NODE;

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Test;
 
 /** Nodes 1 to 3 hold one data shard, and node 4 is empty. */
 class MapEditorTest {
+  private static final long SHARD_BYTES = 1L << 30;
+
   private final ManualEventLoop loop = new ManualEventLoop();
   private ClusterMap map =
       applyRequest(
@@ -42,52 +44,100 @@ class MapEditorTest {
   void keepsTheRefusalOfANodeThatReportsBack() {
     map = applyRequest(map, new Request.SetNodeState(3, NodeState.DRAINING));
     replaceEditor();
-    sendRequest(new Request.RefuseReplicas(4));
+    sendReport(4, /* isRefusing= */ true, Long.MAX_VALUE);
     sendRequest(new Request.ReportNodeHealth(4, /* isDown= */ true));
-    loop.advanceMillis(500);
+    advanceMillis(500);
     sendRequest(new Request.ReportNodeHealth(4, /* isDown= */ false));
 
-    loop.advanceMillis(7000);
+    advanceMillis(7000);
     assertThat(findMove()).isEmpty();
-    loop.advanceMillis(1000);
+    advanceMillis(1000);
     assertThat(findMove()).isPresent();
   }
 
   @Test
   void keepsTheGracePeriodAcrossALeaderChange() {
     sendRequest(new Request.ReportNodeHealth(3, /* isDown= */ true));
-    loop.advanceMillis(100);
+    advanceMillis(100);
 
     replaceEditor();
 
-    loop.advanceMillis(2800);
+    advanceMillis(2800);
     assertThat(findMove()).isEmpty();
-    loop.advanceMillis(300);
+    advanceMillis(300);
     assertThat(findMove()).isPresent();
   }
 
   @Test
   void endsTheGracePeriodOfADownNodeThatRefusesReplicas() {
-    sendRequest(new Request.RefuseReplicas(3));
+    sendReport(3, /* isRefusing= */ true, Long.MAX_VALUE);
     sendRequest(new Request.ReportNodeHealth(3, /* isDown= */ true));
-    loop.advanceMillis(2000);
+    advanceMillis(2000);
 
-    sendRequest(new Request.RefuseReplicas(3));
+    sendReport(3, /* isRefusing= */ true, Long.MAX_VALUE);
 
-    loop.advanceMillis(1100);
+    advanceMillis(1100);
     assertThat(findMove()).isPresent();
   }
 
   @Test
-  void cancelsALongMoveOnlyIfItsShardHasNoLeader() {
+  void keepsTheMoveOfAShardWithoutALeader() {
     sendRequest(new Request.ReportNodeHealth(3, /* isDown= */ true));
-    loop.advanceMillis(3_600_000);
-    assertThat(findMove()).map(ReplicaMove::isCancelled).contains(false);
+    advanceMillis(5000);
 
     hasDataLeader = false;
+    advanceMillis(60_000);
 
-    loop.advanceMillis(15_000);
-    assertThat(findMove()).map(ReplicaMove::isCancelled).contains(true);
+    assertThat(findMove()).map(ReplicaMove::isCancelled).contains(false);
+  }
+
+  @Test
+  void startsNoMoveOfAShardWithoutALeader() {
+    hasDataLeader = false;
+    advanceMillis(1000 * Request.ReportNode.computeIdleValiditySeconds(4));
+    sendRequest(new Request.ReportNodeHealth(3, /* isDown= */ true));
+    advanceMillis(5000);
+    assertThat(findMove()).isEmpty();
+
+    hasDataLeader = true;
+    advanceMillis(2000);
+    assertThat(findMove()).isPresent();
+  }
+
+  @Test
+  void startsAMoveOnlyIfItsTargetHasSpaceForTheShard() {
+    advanceMillis(1000);
+    sendReport(4, /* isRefusing= */ false, SHARD_BYTES - 1);
+    sendRequest(new Request.ReportNodeHealth(3, /* isDown= */ true));
+    advanceMillis(5000);
+    assertThat(findMove()).isEmpty();
+
+    sendReport(4, /* isRefusing= */ false, SHARD_BYTES);
+    advanceMillis(2000);
+    assertThat(findMove()).map(ReplicaMove::isCancelled).contains(false);
+
+    sendReport(4, /* isRefusing= */ false, 1);
+    advanceMillis(2000);
+    assertThat(findMove()).map(ReplicaMove::isCancelled).as("during the copy").contains(false);
+  }
+
+  private void sendReport(int nodeId, boolean isRefusing, long spareBytes) {
+    sendRequest(new Request.ReportNode(nodeId, isRefusing, spareBytes, List.of()));
+  }
+
+  /** Node 1 reports the data shard every second, while it leads. */
+  private void advanceMillis(long durationMillis) {
+    for (long millis = 0; millis < durationMillis; millis += 1000) {
+      if (hasDataLeader) {
+        sendRequest(
+            new Request.ReportNode(
+                1,
+                false,
+                Long.MAX_VALUE,
+                List.of(new Request.ReportNode.ShardSize(1, SHARD_BYTES))));
+      }
+      loop.advanceMillis(Math.min(1000, durationMillis - millis));
+    }
   }
 
   private Optional<ReplicaMove> findMove() {
@@ -128,7 +178,11 @@ class MapEditorTest {
         new Responder() {
           @Override
           public void sendReply(Reply reply) {
-            assertThat(reply).isInstanceOf(Reply.MapReply.class);
+            assertThat(reply)
+                .isInstanceOf(
+                    request instanceof Request.ReportNode
+                        ? Reply.VersionReply.class
+                        : Reply.MapReply.class);
           }
 
           @Override
@@ -152,12 +206,7 @@ class MapEditorTest {
     @Override
     public void sendRequest(
         int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
-      if (hasDataLeader) {
-        loop.execute(() -> handler.handleReply(new Reply.ReadReply(List.of())));
-      } else {
-        loop.schedule(
-            deadlineNanos - loop.getMonotonicNanos(), () -> handler.handleTimeout("no leader"));
-      }
+      throw new UnsupportedOperationException();
     }
 
     @Override
@@ -183,7 +232,7 @@ class MapEditorTest {
 
     @Override
     public void sendToNode(int nodeId, Request request, long deadlineNanos, ReplyHandler handler) {
-      loop.execute(() -> handler.handleReply(new Reply.MapReply(map)));
+      throw new UnsupportedOperationException();
     }
 
     @Override

@@ -65,7 +65,8 @@ final class PlannedCluster {
   boolean runStep() {
     ClusterMap previous = map;
     MapDraft draft = new MapDraft(map);
-    PlacementPlanner.planChanges(draft, MAX_MOVES_PER_NODE, refusingNodeIds, Set.of());
+    PlacementPlanner.planChanges(
+        draft, MAX_MOVES_PER_NODE, ClusterCondition.UNKNOWN.withRefusingNodes(refusingNodeIds));
     map = draft.buildMap();
     boolean isActive = map.getEpoch() > previous.getEpoch();
     draft = new MapDraft(map);

@@ -64,7 +64,9 @@ class RefusingNodeTest {
 
   private static List<ReplicaMove> planMoves(MapDraft draft, Set<Integer> refusingNodeIds) {
     PlacementPlanner.planChanges(
-        draft, PlannedCluster.MAX_MOVES_PER_NODE, refusingNodeIds, Set.of());
+        draft,
+        PlannedCluster.MAX_MOVES_PER_NODE,
+        ClusterCondition.UNKNOWN.withRefusingNodes(refusingNodeIds));
     return draft.listShards().stream().map(ShardInfo::move).filter(Objects::nonNull).toList();
   }
 }

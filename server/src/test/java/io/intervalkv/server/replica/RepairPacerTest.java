@@ -1,12 +1,13 @@
 package io.intervalkv.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
+
 import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RepairPacerTest {
   private static final long BYTES_PER_SECOND = 1000;
@@ -14,13 +15,24 @@ class RepairPacerTest {
   private final RepairPacer pacer = new RepairPacer(RepairSettings.DEFAULT, BYTES_PER_SECOND);
 
   @ParameterizedTest
-  @CsvSource({"0,0,false,1", "10,10,false,1", "20,0,false,4", "0,20,false,4", "200,0,false,8", "0,0,true,8"})
+  @CsvSource({
+    "0,0,false,1",
+    "10,10,false,1",
+    "20,0,false,4",
+    "0,20,false,4",
+    "200,0,false,8",
+    "0,0,true,8"
+  })
   void slowsDownWithTheDelayOfEitherLoop(
       long localMillis, long receiverMillis, boolean isOverloaded, long expectedSeconds) {
     pacer.recordDelay(TimeUnit.MILLISECONDS.toNanos(localMillis), isOverloaded);
 
     long delayNanos =
-        pacer.paceCatchUp(pacer.createStreamLimit(), BYTES_PER_SECOND, TimeUnit.MILLISECONDS.toNanos(receiverMillis), 0);
+        pacer.paceCatchUp(
+            pacer.createStreamLimit(),
+            BYTES_PER_SECOND,
+            TimeUnit.MILLISECONDS.toNanos(receiverMillis),
+            0);
 
     assertThat(Math.round(delayNanos / 1e9)).isEqualTo(expectedSeconds);
   }

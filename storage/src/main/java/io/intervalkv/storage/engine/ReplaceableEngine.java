@@ -182,6 +182,11 @@ public final class ReplaceableEngine implements StorageEngine {
   }
 
   @Override
+  public long estimateStoredBytes(KeySpace keySpace, byte[] startKey, byte[] endKey) {
+    return callEngine(engine -> engine.estimateStoredBytes(keySpace, startKey, endKey));
+  }
+
+  @Override
   public long estimateRowBytes(byte[] startKey, byte[] endKey) {
     return callEngine(engine -> engine.estimateRowBytes(startKey, endKey));
   }

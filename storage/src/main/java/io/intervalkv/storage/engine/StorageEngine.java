@@ -56,6 +56,9 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
     return 0;
   }
 
+  /** Returns about the live size of the entries in a range, without reading them. */
+  long estimateStoredBytes(KeySpace keySpace, byte[] startKey, byte[] endKey);
+
   EngineSnapshot openSnapshot();
 
   /** Makes all batches durable that were written before the call. */

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.StorageEngine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -140,6 +141,19 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
       }
       namespaceHash = RowFormat.getNamespaceHash(cursor.getKey());
     }
+  }
+
+  /** Returns about the size of this replica's data. Blocks. */
+  long estimateSizeBytes(StorageEngine engine) {
+    long sizeBytes = 0;
+    for (KeyRange range : findAllRanges(engine)) {
+      sizeBytes += engine.estimateStoredBytes(range.keySpace(), range.startKey(), range.endKey());
+      if (range.keySpace() == KeySpace.ROWS) {
+        sizeBytes +=
+            engine.estimateStoredBytes(KeySpace.LARGE_ROWS, range.startKey(), range.endKey());
+      }
+    }
+    return sizeBytes;
   }
 
   /** Returns whether {@code key} is a valid row key of this replica. */

@@ -80,6 +80,7 @@ public final class ReplicaState implements ShardState {
   private @Nullable AppliedPosition storedPosition;
 
   private long flushedIndex;
+  private long sizeBytes;
 
   ReplicaState(
       StateStore store,
@@ -207,6 +208,15 @@ public final class ReplicaState implements ShardState {
   @Override
   public long getAppliedIndex() {
     return appliedPosition == null ? 0 : appliedPosition.position().index();
+  }
+
+  /** Returns the result of the last {@link StateStore#measureReplicas}. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  void setSizeBytes(long newSizeBytes) {
+    sizeBytes = newSizeBytes;
   }
 
   /** Returns an index that the stored position is at or above after any crash. */

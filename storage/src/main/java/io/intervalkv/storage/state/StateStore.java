@@ -12,6 +12,7 @@ import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -217,6 +218,31 @@ public final class StateStore {
       }
     }
     return shardIds;
+  }
+
+  /**
+   * Updates each {@link ReplicaState#getSizeBytes}, one at a time, and then runs {@code callback}.
+   */
+  public void measureReplicas(Runnable callback) {
+    measureNextReplica(new ArrayDeque<>(replicas.values()), callback);
+  }
+
+  private void measureNextReplica(ArrayDeque<ReplicaState> remainingReplicas, Runnable callback) {
+    ReplicaState replica = remainingReplicas.poll();
+    if (replica == null) {
+      callback.run();
+      return;
+    }
+    ReplicaKeys keys = replica.getKeys();
+    // A request or the scrub reports damage.
+    backgroundExecutor.submit(
+        () ->
+            CheckedReads.runRead(
+                () -> keys.estimateSizeBytes(engine), replica::setSizeBytes, _ -> {}),
+        completion -> {
+          completion.run();
+          measureNextReplica(remainingReplicas, callback);
+        });
   }
 
   /** Returns an estimate of the memory held by mutations and chunks that are not yet written. */

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.memory.MemoryEngine;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +64,40 @@ class CollectionQueueTest {
     return StateStore.openStore(runtime, targetEngine, executors, StateStoreSettings.DEFAULT)
         .openReplica(1, new HashRange(0, HashRange.SPACE_SIZE))
         .state();
+  }
+
+  /** The stored record stays where it is, and the repair builds a queue of its own. */
+  @Test
+  void repairsFromAReplicaWithAnOversizedRecordOfAnEarlierFormat() {
+    List<byte[]> queueKeys = listQueueKeys(engine);
+    BinaryWriter writer = new BinaryWriter();
+    engine.listKeys(KeySpace.ROWS).forEach(writer::writeBytes);
+    writer.writeLong(VERSION_COUNT);
+    // An earlier release appended a part number when it split such a record.
+    byte[] partKey =
+        Arrays.copyOf(queueKeys.getFirst(), queueKeys.getFirst().length + Integer.BYTES);
+    engine.write(
+        batch -> {
+          queueKeys.forEach(key -> batch.delete(KeySpace.METADATA, key));
+          batch.put(KeySpace.METADATA, partKey, writer.toByteArray());
+        });
+    MemoryEngine targetEngine = new MemoryEngine();
+    ReplicaState target = openReplica(targetEngine);
+
+    assertThat(new RepairSteps(runtime, state, runtime, target).repairReplica())
+        .allMatch(chunk -> chunk.length < 192 << 10);
+
+    assertThat(targetEngine.listKeys(KeySpace.ROWS)).isNotEmpty();
+    for (ReplicaState replica : List.of(state, target)) {
+      replica.setGcVersion(VERSION_COUNT);
+      replica.markApplied(
+          ShardModel.getPosition((int) replica.getAppliedIndex() + 1).position(),
+          ShardModel.MEMBERSHIP);
+      replica.writeBuffer();
+    }
+    runtime.runUntilIdle();
+    assertThat(engine.listKeys(KeySpace.ROWS)).isEmpty();
+    assertThat(targetEngine.listKeys(KeySpace.ROWS)).isEmpty();
   }
 
   private List<byte[]> readChunks() {

@@ -64,6 +64,7 @@ final class StatusConverter {
         replica.appliedIndex(),
         replica.undecidedCount(),
         replica.maxUndecidedMillis(),
+        replica.sizeBytes(),
         replica.contendedKeys().stream()
             .map(contended -> new KeyContention(contended.key(), contended.conflictCount()))
             .toList(),

@@ -18,6 +18,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -35,11 +36,13 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
@@ -364,6 +367,28 @@ public final class RocksDbEngine implements StorageEngine {
         return true;
       }
       throw translateException("read", exception);
+    }
+  }
+
+  /** RocksDB measures no blobs by key, so a range gets the share that its keys have in tables. */
+  @Override
+  public long estimateStoredBytes(KeySpace keySpace, byte[] startKey, byte[] endKey) {
+    ColumnFamilyHandle family = getColumnFamily(keySpace);
+    try (Slice start = new Slice(startKey);
+        Slice end = new Slice(endKey);
+        Slice first = new Slice(new byte[0]);
+        Slice last = new Slice(HexFormat.of().parseHex("ff".repeat(2 * ROW_PREFIX_BYTES)))) {
+      List<Range> ranges = List.of(new Range(start, end), new Range(first, last));
+      long[] tableBytes =
+          database.getApproximateSizes(family, ranges, SizeApproximationFlag.INCLUDE_FILES);
+      long blobBytes =
+          database.getLongProperty(family, "rocksdb.live-blob-file-size")
+              - database.getLongProperty(family, "rocksdb.live-blob-file-garbage-size");
+      return tableBytes[0]
+          + (long) ((double) blobBytes * tableBytes[0] / Math.max(1, tableBytes[1]))
+          + database.getApproximateMemTableStats(family, ranges.getFirst()).size;
+    } catch (RocksDBException exception) {
+      throw translateException("measurement", exception);
     }
   }
 
