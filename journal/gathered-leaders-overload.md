@@ -79,3 +79,21 @@ In the second run that takeover followed a loop delay just over 12 ms on a loade
 The simulator's transfer takes 6.5 ms. In real processes, the log lines of ten shards were 2 to 5 ms apart, and no frame left before the last one, so the group stopped for 20 to 65 ms.
 The loops over 4,096 read versions run too rarely to be compiled. `HandoverWarmup` runs them at startup: in a microbenchmark on a busy machine, the source then needed 0.2 instead of 0.85 ms per shard,
 and the target 0.08 instead of 0.5 ms. The log line is now written a tick later.
+
+### The second run on 90 servers
+
+With the final policy, but without `HandoverWarmup`, 30 to 35 nodes led in most seconds, and 42 at most. **The limits were still missed:** commit p50 44 and p99 299 ms, and 4.6% failures,
+with a floor of 40 ms before the run and 77 ms after it. Calm seconds had a p99 of about 80 ms. Leaders changed 1,316 times in 180 s, against 3,992 in the first run, and 236 of those were elections.
+
+| Reason | Moves of a node's shards | Median of the source |
+|---|---|---|
+| Health | 85 | 0.45 stolen cores |
+| Gathering again | 73 | |
+| Saturation | 58 | 79% utilization, with only half of its shards left |
+| A stalled disk, or a slow loop | 29 | A loop delay of 14 ms, with a wake-up delay of only 0.1 to 0.2 ms |
+
+Leads that were not followed:
+
+- Two loops have little headroom at this load on these hosts. A third loop, or fewer packets per leader, would make saturation rarer.
+- One slow loop moves only its own shards, which divides the group until the probation ends.
+- The waits for the leader search were half of the slowest commits. The budget does not tell whether a search was their cause or a stalled leader's symptom.

@@ -14,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** An open-loop load of transactions that update three keys and read two more. */
 final class ReservationLoad {
@@ -49,7 +48,6 @@ final class ReservationLoad {
   private Results results = new Results();
   private int nextKeyIndex;
   private int rate;
-  private boolean isEachKeyUpdated;
 
   /** Writes all keys, and starts {@code rate} transactions per second. */
   ReservationLoad(SimulatedCluster cluster, int rate) {
@@ -66,11 +64,6 @@ final class ReservationLoad {
 
   void setRate(int newRate) {
     rate = newRate;
-  }
-
-  /** Lets later transactions also write the two keys that they read without a hint. */
-  void updateEachKey() {
-    isEachKeyUpdated = true;
   }
 
   Results measurePeriod(Duration duration) {
@@ -105,10 +98,6 @@ final class ReservationLoad {
             takeColdKey(),
             takeColdKey());
     List<Key> readKeys = List.of(takeColdKey(), takeColdKey());
-    List<Key> writtenKeys =
-        isEachKeyUpdated
-            ? Stream.concat(updatedKeys.stream(), readKeys.stream()).toList()
-            : updatedKeys;
     long startNanos = cluster.getScheduler().getNowNanos();
     AtomicInteger attemptCount = new AtomicInteger();
     var _ =
@@ -119,7 +108,7 @@ final class ReservationLoad {
                   return CompletableFuture.allOf(
                           transaction.getAllForUpdateAsync(updatedKeys),
                           transaction.getAllAsync(readKeys))
-                      .thenRun(() -> writtenKeys.forEach(key -> transaction.put(key, new byte[1])));
+                      .thenRun(() -> updatedKeys.forEach(key -> transaction.put(key, new byte[1])));
                 })
             .whenComplete(
                 (_, error) -> {

@@ -21,9 +21,6 @@ class TransferLoadTest {
   private static final int SHARD_COUNT = 12;
   private static final Duration PERIOD = Duration.ofMillis(600);
 
-  /** Two round trips, a sync, and the wait for a replication round. */
-  private static final long ROUND_MICROS = 6000;
-
   enum Fault {
     SOURCE_POWER_LOSS,
     TARGET_POWER_LOSS,
@@ -44,29 +41,18 @@ class TransferLoadTest {
     checkTransfer(seed);
   }
 
+  /** Outliers alone make the maxima of two runs differ by over 10 ms. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void addsUnderTenMillisecondsWithoutAbortOrRefusal(int seed) {
-    checkAddedLatency(seed, /* isEachKeyUpdated= */ true, 10_000);
-  }
-
-  /** A delayed vote can exceed the validity of a read, whose shard must then vote too. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void addsAtMostOneMoreRoundIfShardIsOnlyRead(int seed) {
-    checkAddedLatency(seed, /* isEachKeyUpdated= */ false, 10_000 + ROUND_MICROS);
-  }
-
-  /** Outliers alone make the maxima of two runs differ by over 10 ms. */
-  private void checkAddedLatency(int seed, boolean isEachKeyUpdated, long maxAddedMicros) {
-    startLoadWithoutOutliers(seed, isEachKeyUpdated);
+    startLoadWithoutOutliers(seed);
     long controlMicros = Collections.max(load.measurePeriod(PERIOD).latenciesMicros);
     long controlRefusalCount = cluster.getServerEventCount("keys_overloaded");
-    startLoadWithoutOutliers(seed, isEachKeyUpdated);
+    startLoadWithoutOutliers(seed);
 
     ReservationLoad.Results results = checkTransfer(seed);
 
-    assertThat(Collections.max(results.latenciesMicros)).isLessThan(controlMicros + maxAddedMicros);
+    assertThat(Collections.max(results.latenciesMicros)).isLessThan(controlMicros + 10_000);
     assertThat(cluster.getServerEventCount("keys_overloaded"))
         .isLessThanOrEqualTo(controlRefusalCount);
   }
@@ -148,11 +134,8 @@ class TransferLoadTest {
     assertThat(load.measurePeriod(PERIOD.multipliedBy(6)).computeLatencyMillis(1)).isLessThan(25);
   }
 
-  private void startLoadWithoutOutliers(int seed, boolean isEachKeyUpdated) {
+  private void startLoadWithoutOutliers(int seed) {
     startLoad(seed);
-    if (isEachKeyUpdated) {
-      load.updateEachKey();
-    }
     cluster.getScheduler().disableLatencyOutliers();
     load.measurePeriod(PERIOD);
   }
