@@ -97,3 +97,22 @@ Leads that were not followed:
 - Two loops have little headroom at this load on these hosts. A third loop, or fewer packets per leader, would make saturation rarer.
 - One slow loop moves only its own shards, which divides the group until the probation ends.
 - The waits for the leader search were half of the slowest commits. The budget does not tell whether a search was their cause or a stalled leader's symptom.
+
+### One machine
+
+9 nodes with one loop each and the clients on 16 cores, a round trip of 1.5 ms, and the customer's profile. 9,000/s did not fit these cores. Other programs loaded the remaining
+16 cores, and the runs without stalls were no better than those with them, so **no ratio between the two is established.** Each row is one run, and all are listed.
+
+| Build | Rate | Stalls | Commit p50 / p99, ms | End-to-end p99, ms | Note |
+|---|---|---|---|---|---|
+| First version, on 8 cores | 3,000 | Yes | 55 / 187 | 913 | No idle core |
+| Slightly later | 4,500 | Yes | 11 / 35 | 57 | Leaders left a stalling node in 0.3 to 0.6 s, and once in 9 s |
+| The same | 4,500 | No | 11 / 125 | 590 | A pause of the clients spread all groups |
+| Before the utilization discount | 6,000 | Yes | 12 / 74 | 240 | Not analyzed |
+| The same | 6,000 | No | 28 / 103 | 387 | Not analyzed |
+| Final policy, without `HandoverWarmup` | 4,500 | Yes | 13 / 46 | 129 | 3 nodes led in every second. Leaders left a stalling node in 0.7 to 1.4 s |
+| The same | 4,500 | No | 17 / 56 | 165 | Not analyzed |
+
+Three nodes and the clients on 8 cores at 3,000/s, before the utilization discount: the failover of a whole group took 94 ms after a pause, and 225 ms after a kill.
+In the second case the sockets closed late, and the last election ended about 150 ms after the last commit. No second wave followed either. The restart of the killed node on the same cores caused 0.5% failures.
+The election timeout has since stopped anticipating long stalls of a leader that has none; its gain was not measured.
