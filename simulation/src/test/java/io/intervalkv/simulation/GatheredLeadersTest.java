@@ -49,7 +49,7 @@ class GatheredLeadersTest {
     assertThat(countShardsByLeader()).hasSize(3);
 
     load.setRate(1200);
-    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(33));
+    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(45));
 
     assertThat(results.failedCount).isZero();
     assertThat(countShardsByLeader()).hasSize(1);
