@@ -95,12 +95,45 @@ With admission in the nodes, 400 sessions kept the limits at 30,000/s on 32 core
 At 9,000/s, its loop takes 93 µs per commit and is 84% busy, and the generator's thread takes 34 µs. The profile is flat: the first access to each object of a phase is a cache miss, and no method has 6%.
 Nothing was changed for it. `bench` may now use three quarters of the client cores for processes, so that 80,000/s get ten instead of eight.
 
+## The caller runs the loop
+
+After the inline path was [removed](client-thread-confinement.md), a commit took 7.8 context switches: four of the session's thread, two of the caller, and those of the generator and the proxy.
+
+**Roofline.** A session must write three times (reads, prepares, decision), and wait and read twice. That is 7 system calls and 2 context switches. The proxy must read three times and write twice,
+and shares its other calls. On a virtual thread, the JDK adds about 4 calls to each wait, but its poller and the carriers share their wake-ups between sessions.
+
+**Design.** Blocking callers take turns at running the loop and at waiting in a JDK selector (`LoopThreads`). Netty's epoll would block a carrier. Overlapping calls still cost one handoff each.
+
+| Attempt | Result |
+|---|---|
+| A timed wait on a virtual thread | Not built: the JDK's source signals its delay scheduler for each timeout and each cancellation |
+| The background thread checks timers every 25 ms, and exactly if one is near | 0.70 switches and 76 µs per commit, under the profiler |
+| Every 100 ms while calls overlap, since they run the timers too | 0.20 switches and 18 µs. If all virtual callers are stuck, a search is up to 100 ms late |
+| The background thread paces from 48 pending requests | With 300 shards and a commit of 30 ms, that was common: 1.15 switches and 132 µs. Callers now leave the loop only at 256 |
+| A virtual poller keeps its role | Without a carrier it starved platform callers for seconds. The background thread now moves the channels to a new selector, and the roles have a spin lock |
+
+**Result.** 3 nodes on 3 cores with data in memory, and 60 sessions at 4,500/s with their proxy on 5 cores of a machine with a load average above 80. `--no-hints --skew 0`, runs of 8 to 10 s.
+Each build used its own `bench`. The figures include the proxy's changes in `multiplexing.md`, and the generator's thread, which takes 34 to 49 µs.
+
+| Per commit, in the order of the runs | `1d19ed9e` | `678d0f45` | `678d0f45` | `7ce3c7d9` | `678d0f45` |
+|---|---|---|---|---|---|
+| Client CPU, µs | 421 | 637 | 681 | 481 | 607 |
+| Context switches | 3.2 | 8.8 | 7.9 | 2.5 | 9.0 |
+| Commit p50 / p99, ms | 6.3 / 17 | 5.8 / 35 | 7.8 / 38 | 8.4 / 18 | 6.4 / 42 |
+
+That is about 0.7 times the release, from only two runs of the new code, and misses the aim of 0.6. The guess that wake-ups were most of the cost was half right. The proxy takes 150 to 160 µs, 60% of it in the
+kernel, and the session's Java code about 150 µs, with no method above 2%.
+
+**On Java 17 it gained no CPU.** 40 processes with one session each, platform threads, C1 only, 75/s each through one proxy, one pair of runs: 1,329 + 146 µs for sessions and proxy, against 1,299 + 125 µs,
+and 6.3 against 7.9 switches. One such process on the loaded machine had 5.2 instead of 8.6 voluntary switches, and 1,014 instead of 1,168 µs outside its generator. The probable cause is that each process runs its
+own copy of the code on cold caches; it was not profiled. An earlier pair with both compilers overloaded the cores, and lost processes in both builds.
+
+**Asynchronous callers** cost 109 and 149 µs against the release's 118 and 121 µs, in alternating runs of 7 s at 10,000/s. That misses 0.6 too. Their profile is as flat as before.
+
 ## Rejected
 
 - **A connection's first frame of an iteration skips its queue**, so that all frames use one cached buffer. It cost 426 against 433 and 405 µs.
 - **The generator wakes at most every 0.5 ms.** That saves 7 µs of the benchmark, and none of the client.
-- **The caller also waits in `epoll`.** Not built. It would save a platform thread two more wake-ups, but a virtual thread would block its carrier, and concurrent callers
-  would have to pass the loop to each other. It is the largest remaining candidate.
 - **Decisions wait for the session's next packet.** That packet is 13 ms away on average, and the keys stay held until then. The proxy merges decisions with
   the requests of other sessions instead.
 - **Sessions share a loop thread.** The benchmark would gain, but a process with one session would not.

@@ -97,7 +97,7 @@ of 2.6. The design documents show a machine's latency rising above 17,000 packet
 
 That limit of 4 ms was a wrong guess, because it assumed 30 leading nodes. In a run on 90 servers, 55 to 80 nodes led, and a client machine handled 30,000 to 42,000 packets a second. The slow network then
 caused leader searches, which added packets. A pass now lasts 134 µs for each node that recent passes have written (`PassClock`), and a session searches only after three mean latencies.
-Only a unit test checks the resulting write rate.
+In the next run, with 30 to 40 leading nodes, three sampled seconds of one client machine had about 21,000 packets each, so the aim of 17,000 was not reached. Only a unit test checks the write rate by itself.
 
 A frame went into a buffer of its connection, and from there into the socket's. With one frame per connection and iteration, the proxy's profile had 9% in flushing connections and 6% in
 queueing. Small frames are now encoded into one buffer per socket and loop (`ChunkBatch`), and received frames are decoded without a copy. The kernel's share of the proxy's profile rose
