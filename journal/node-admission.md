@@ -118,5 +118,8 @@ What failed:
 - Counting a node's first long iteration as a step, like a session's. One flooded shard then committed 15 to 65 transactions instead of over 1,600: its leader missed heartbeats before
   it throttled, and each successor got the whole backlog. With the CPU clock alone, 1 of 8 seeds still collapsed. So a session now sends no new transaction to a leader that has a threshold and is silent.
 - Starting at 12 or 16 ms of unexplained delay instead of 24. That passed `OverloadTest`, but the burst after the stall of *another* machine started throttling in 4 and 2 of 4 seeds.
+  With gathered leaders and longer rounds, even 40 ms did so in 1 of 4. So the limit stays at 24 ms, and a recent stall of the loop itself excuses a burst of its length.
+- Adding the iteration time to the wait in the request queue, which counted one wait twice. The higher one counts now.
+- Any growth of the log's delay after its step. Waits repeat the round trip, so the delay must now double.
 - Learning a slow link from a latency that stays within 25% while throttling. It varies by whole round trips, so that rarely held. Prepares that arrive behind fewer than 8 others now show it directly.
   Using their latency also when it is low delayed the reaction to saturated links, and one seed lost half its goodput.

@@ -138,7 +138,7 @@ final class AdmissionController {
                 elapsedNanos, admittedCount, runningCount, pendingPrepareCount > 0),
             countDelayNanos);
     admittedCount = 0;
-    long loopDelayNanos = iterationNanos + backlog.getQueueDelayNanos();
+    long loopDelayNanos = Math.max(iterationNanos, backlog.getQueueDelayNanos());
     loopThrottle.addSample(
         (long) (delayWeight * loopDelayNanos),
         (long) (delayWeight * stallNanos),
@@ -146,14 +146,15 @@ final class AdmissionController {
         minPriority);
     // A standing delay of the log can be the latency of a link, so only its growth counts.
     logDetector.addSample(logDelay.getConfirmedDelayNanos(), /* stallNanos= */ 0, elapsedNanos);
+    boolean isLogSaturated = logDetector.hasSustainedGrowth() && logDetector.hasDoubled();
     logController.addSample(
         Math.max(0, logDelayNanos - IGNORED_LOG_DELAY_NANOS),
         elapsedNanos,
         minPriority,
-        logDetector.hasSustainedGrowth() || runningCount > targetRunningCount);
+        isLogSaturated || runningCount > targetRunningCount);
     threshold = Math.max(loopThrottle.getThreshold(), logController.getThreshold());
     listener.handleLoadSample(
-        loopThrottle.isQueueGrowing() || logDetector.isGrowing(),
+        loopThrottle.isQueueGrowing() || isLogSaturated,
         logDelayNanos > SETTINGS.logDelayNanos(),
         threshold);
     return threshold > 0;
