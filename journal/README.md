@@ -77,6 +77,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Roofline of a reservation](roofline.md)
 - [The baseline](baseline.md)
 - [150,000 reservations a second on 90 servers](full-scale.md)
+- [The customer's peak with gathered leaders](customer-peak.md)
 - [Pacing packets and syncs](pacing.md)
 - [Polling for requests between rounds](request-polling.md)
 - [Costs that follow the load](rounds.md)

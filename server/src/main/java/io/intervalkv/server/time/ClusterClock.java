@@ -2,6 +2,7 @@ package io.intervalkv.server.time;
 
 import io.intervalkv.protocol.Limits;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -74,7 +75,7 @@ public final class ClusterClock {
   /** The raw time at the end of the last long pause. */
   private volatile long resumeMicros = Long.MIN_VALUE;
 
-  private volatile long disproofCount;
+  private final AtomicLong disproofCount = new AtomicLong();
 
   private long epoch;
 
@@ -177,7 +178,7 @@ public final class ClusterClock {
       synchronized (this) {
         if (isUpperBoundBelow(peerEarliestMicros)) {
           interval = Interval.createUnbounded(interval.lower());
-          disproofCount++;
+          disproofCount.incrementAndGet();
         }
       }
     }
@@ -191,7 +192,7 @@ public final class ClusterClock {
 
   /** Counts the leased upper bounds that have proved too low. */
   public long getDisproofCount() {
-    return disproofCount;
+    return disproofCount.get();
   }
 
   /** Adopts the lower bound from another node's query, unless this node has a lease. */
@@ -260,7 +261,7 @@ public final class ClusterClock {
     if (micros > interval.lower().extendAsLower(nowMicros)) {
       TimeBound lower = new TimeBound(micros, nowMicros);
       if (isUpperBoundBelow(micros)) {
-        disproofCount++;
+        disproofCount.incrementAndGet();
       }
       interval =
           micros > interval.upper().extendAsUpper(nowMicros)

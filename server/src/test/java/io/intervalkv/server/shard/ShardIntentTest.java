@@ -165,6 +165,19 @@ class ShardIntentTest {
   }
 
   @Test
+  void ordersOwnerAfterItsPlainReadBesideAnotherClaim() {
+    IntentClaim owner = createClaim();
+    shard.readForUpdate(owner, key);
+    shard.advanceMillis(1);
+    Call read =
+        shard.sendRequest(
+            new Request.Read(0, Request.Read.LATEST, List.of(shard.createKey(), key), owner, 1));
+
+    long promise = ((Reply.ReadReply) read.reply).results().get(1).validThrough();
+    assertThat(prepareUpdate(owner).lower()).isEqualTo(promise + 1);
+  }
+
+  @Test
   void ordersOwnerAfterReadDuringItsIntent() {
     IntentClaim owner = createClaim();
     shard.readForUpdate(owner, key);
