@@ -75,7 +75,7 @@ That trusts its old outcomes, which is wrong after a confirmation that accepted 
 | An incomplete replica counts in no commit | No secured index, but a second failure stops the shard for the whole repair. Not built |
 | Only incomplete replicas retain, and the leader refuses a second snapshot | A new leader cannot tell whether a dead member is complete. Not built |
 
-The log still serves a short absence: the leader retains it for 30 s while space allows. A longer replay would apply every superseded write.
+The log still serves a short absence: all voters retain it for 30 s while space allows. With only the leader retaining it, a member that paused across two changes of the leader needed a repair. A longer replay would apply every superseded write.
 
 ## Measurements
 

@@ -93,6 +93,7 @@ final class Follower {
     leaderCommitIndex = Math.max(leaderCommitIndex, heartbeat.commitIndex());
     advanceCommitIndex();
     context.securedIndex = Math.max(context.securedIndex, heartbeat.securedIndex());
+    context.retainedIndex = heartbeat.retainedIndex();
     if (heartbeat.isVoteFloorRequired()) {
       context.termState.raiseVoteFloor();
     }

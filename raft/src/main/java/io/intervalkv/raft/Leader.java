@@ -231,6 +231,7 @@ final class Leader {
             context.getTerm(),
             log.getCommitIndex(),
             context.securedIndex,
+            context.retainedIndex,
             isUnanimityRequired && isTermStartOnMajority());
     for (int i = 0; i < followers.size(); i++) {
       context.host.sendMessage(followers.get(i).memberId, heartbeat);

@@ -65,10 +65,16 @@ public sealed interface RaftMessage {
    * Asserts leadership.
    *
    * @param securedIndex see {@link RaftReplica#getSecuredIndex}
+   * @param retainedIndex see {@link RaftReplica#getRetainedIndex}
    * @param isVoteFloorRequired whether the receiver must raise its {@link HardState#voteFloorTerm}
    *     to {@code term}
    */
-  record Heartbeat(long term, long commitIndex, long securedIndex, boolean isVoteFloorRequired)
+  record Heartbeat(
+      long term,
+      long commitIndex,
+      long securedIndex,
+      long retainedIndex,
+      boolean isVoteFloorRequired)
       implements RaftMessage {}
 
   /**

@@ -368,6 +368,19 @@ public final class RaftReplica {
     return context.securedIndex;
   }
 
+  /**
+   * Returns the index after which lagging members need the entries, according to the latest leader.
+   * Any voter may lead when they return, so it should keep those while it has the space.
+   */
+  public long getRetainedIndex() {
+    return context.retainedIndex;
+  }
+
+  /** Sets the {@link #getRetainedIndex} that this leader announces. */
+  public void setRetainedIndex(long index) {
+    context.retainedIndex = index;
+  }
+
   /** Returns whether the state machine is complete, so that it may serve requests. */
   public boolean isStateMachineUsable() {
     return context.isStateMachineUsable();

@@ -23,6 +23,9 @@ final class ReplicaContext {
   /** See {@link RaftReplica#getSecuredIndex}. */
   long securedIndex;
 
+  /** See {@link RaftReplica#getRetainedIndex}. */
+  long retainedIndex;
+
   boolean isClosed;
 
   enum StateMachineStatus {

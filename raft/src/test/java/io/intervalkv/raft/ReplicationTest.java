@@ -232,7 +232,7 @@ class ReplicationTest {
   void commitsNoUnverifiedEntryOnHeartbeat() {
     cluster.isolateMember(follower.id);
     follower.replica.handleMessage(leader.id, createAppend(term));
-    follower.replica.handleMessage(9, new Heartbeat(term + 1, 2, 0, false));
+    follower.replica.handleMessage(9, new Heartbeat(term + 1, 2, 0, 0, false));
     assertThat(follower.replica.getLastIndex()).isEqualTo(2);
     assertThat(follower.replica.getCommitIndex()).isEqualTo(1);
   }
@@ -243,7 +243,7 @@ class ReplicationTest {
     follower.store.isStalled = true;
     follower.replica.handleMessage(leader.id, createAppend(term));
     cluster.runFor(1);
-    follower.replica.handleMessage(9, new Heartbeat(term + 1, 1, 0, false));
+    follower.replica.handleMessage(9, new Heartbeat(term + 1, 1, 0, 0, false));
     int earlierOperationCount = follower.store.getPendingCount();
     follower.replica.handleMessage(9, createAppend(term + 1));
     follower.store.completeOperations(earlierOperationCount);

@@ -58,6 +58,7 @@ final class RaftMessageCodec {
         writeHeader(3, message, writer);
         writer.writeVarLong(heartbeat.commitIndex());
         writer.writeVarLong(heartbeat.securedIndex());
+        writer.writeVarLong(heartbeat.retainedIndex());
         writer.writeBoolean(heartbeat.isVoteFloorRequired());
       }
       case HeartbeatResponse response -> {
@@ -120,7 +121,12 @@ final class RaftMessageCodec {
               reader.readVarLong(),
               reader.readVarLong());
       case 3 ->
-          new Heartbeat(term, reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+          new Heartbeat(
+              term,
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readBoolean());
       case 4 ->
           new HeartbeatResponse(
               term,

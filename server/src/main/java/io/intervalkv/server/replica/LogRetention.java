@@ -2,6 +2,7 @@ package io.intervalkv.server.replica;
 
 import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.raft.RaftRole;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,8 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which flushed entries one replica keeps. Safety requires those after the secured index.
- * While its disk has space, a leader also keeps those of a member that lags for a short time, which
- * then needs no repair.
+ * While its disk has space, it also keeps those of a member that the leader has seen lag for a
+ * short time, which then needs no repair.
  */
 final class LogRetention {
   /**
@@ -55,14 +56,23 @@ final class LogRetention {
               : lag);
     }
     lagsByMemberId = lags;
+    if (raft.getRole() == RaftRole.LEADER) {
+      raft.setRetainedIndex(findLaggingIndex(nowNanos));
+    }
   }
 
   /** Returns the index after which all entries are retained. */
   long findRetainedIndex(long nowNanos) {
-    long index = raft.getSecuredIndex();
     if (spaceBudget.isExhausted()) {
-      return index;
+      return raft.getSecuredIndex();
     }
+    return raft.getRole() == RaftRole.LEADER
+        ? findLaggingIndex(nowNanos)
+        : Math.min(raft.getSecuredIndex(), raft.getRetainedIndex());
+  }
+
+  private long findLaggingIndex(long nowNanos) {
+    long index = raft.getSecuredIndex();
     for (FollowerStatus follower : raft.getFollowerStatuses()) {
       Lag lag = lagsByMemberId.get(follower.memberId());
       Duration timeout =
