@@ -116,3 +116,10 @@ omits the flushes and compactions. The rest is on the loops.
 - Most busy runs on 32 cores stall for about a second, 6 to 8 s into its warm-up. That was not traced either.
 - Many blocking sessions collapsed until admission was in the nodes, the compiler's inlining limits were lower, and the benchmark's warm-up was gentler.
   The host's steal fell at the same time, so the shares are unknown.
+
+## Alternating runs of 10 s at 40,000/s before 0.2.0
+
+| Build | Limits held | Commit p50, ms | Commit p99, ms | Server CPU, µs | Client CPU, µs |
+|---|---|---|---|---|---|
+| `1b2867f` | 3 of 3 | 8.0, 7.9, 8.2 | 15, 14, 16 | 190, 176, 187 | 73, 67, 65 |
+| Release 0.1.0 | 3 of 3 | 7.0, 6.4, 6.8 | 18, 22, 23 | 249, 242, 245 | 91, 89, 87 |
