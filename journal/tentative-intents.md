@@ -138,6 +138,21 @@ double the requests that wait for seconds, so **plain reads keep about one point
 
 At a commit p50 of 200 ms, hinted reads abort 15% too. A client machine that is short of CPU must therefore refuse work instead of queueing it.
 
+### Real processes
+
+`bench reservation --sessions 80 --blocking --proxy` with 400 keys per request and second, on a busy machine, one run each. *Before* is the same build with the old rules.
+The client became cheaper between the rows. Cells give conflict aborts, and in parentheses the commit p50 in ms:
+
+| Clients | Plain reads | Before | Hints |
+|---|---|---|---|
+| 6,000/s on 2 cores, 72 to 80% busy | 0.004% (7) | 0.01% (7) | 1.1% (15); the run had a backlog |
+| 6,000/s on 2 cores, 84 to 88% busy | 0.87% (16) | | 0.91% (19) |
+| 7,500/s on 2 cores, saturated | 16% (183); 4,400 commits/s | 25% (141); 6,300 commits/s | |
+| 6,000/s on 1 core, about 70% of what they need | 8% (92); 650 commits/s | | 6% (81); 500 commits/s |
+
+So plain reads now abort about as often as hinted ones, but **a saturated client machine misses the target of 2.5% with both.** Its latency rises to seconds, and its goodput
+collapses. Whether the new rules caused the lower goodput of the third row is unknown; a saturated client in the simulator had 23% failures with them, and 20% before.
+
 ## Long transactions and overloaded keys
 
 At full scale, 112 of 360 transactions that read 400 keys failed (from the design documents). About 30% of such transactions read one of the eight overloaded keys, which fits, but
