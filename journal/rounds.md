@@ -43,6 +43,9 @@ A sync is three disk requests in series: the data, the inode and the flush. On e
 - **The zero fill** matters because Linux 7.3 caches a file in folios of the size of its first writes. In a C program, a sync of 24 KB took 212 µs of CPU after writes of 1 MiB, 166 after writes of 16 KiB,
   and 153 with `O_DIRECT`. The node gained a quarter of that.
 
+`f5573e0a`, which also has changes to the leader, used 477 µs against 632 for `678d0f45` in one later pair, with medians of 12.4 and 11.0 ms. **That is 0.76 of the release, and misses the target of 0.6.**
+One idle client, alternating between both clusters every 100 ms, had median commits of 1,175 against 1,199 µs for one key, and 1,749 against 1,806 µs for seven.
+
 ## No gain
 
 | Variant | Result |
