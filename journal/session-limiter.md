@@ -1,6 +1,6 @@
 # One limiter in the session
 
-**This design is built, but not part of the product.** It fails one seed of `GatheredLeadersTest.keepsGoodputOfAllNodesDuringBurst` (2,480 commits, against a limit of 3,840), for a cause that was not found.
+**This design is built, but not part of the product.** It is commit `82b3aba7`, which is in the history only; `git cherry-pick` applies it. It fails one seed of `GatheredLeadersTest.keepsGoodputOfAllNodesDuringBurst` (2,480 commits, against a limit of 3,840), for a cause that was not found.
 It would replace the two detectors of backlog growth, the backoff groups and the session's threshold of [node-admission.md](node-admission.md). All figures are simulated, unless stated.
 
 ## Problem
