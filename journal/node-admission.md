@@ -101,7 +101,7 @@ raised a threshold to the lowest admitted priority, and only stalls above 40 ms 
 `SaturationDetector` now decides when throttling starts, in nodes, proxies and sessions. The controllers are unchanged once it has.
 
 - **A loop** is saturated if its delay exceeds the time for which its thread did not run since the queue was last short. That is the delay that the queue would have had without stalls.
-- **A session** has no CPU clock, because its loop moves between threads. The first long iteration counts as a stall, and a longer one after it as saturation.
+- **A session** has no CPU clock, because its loop moves between threads. Its first long delay counts as a stall, and a longer one after it as saturation. See [session-limiter.md](session-limiter.md).
 - **The log** is saturated if the delay of answered prepares keeps rising after its first 96 ms. A log that answers nothing is stalled.
 - **A standing queue** of a loop counts after 500 ms whatever its cause, which covers a fixed concurrency and a machine without idle cores.
 
@@ -118,5 +118,7 @@ What failed:
 - Counting a node's first long iteration as a step, like a session's. One flooded shard then committed 15 to 65 transactions instead of over 1,600: its leader missed heartbeats before
   it throttled, and each successor got the whole backlog. With the CPU clock alone, 1 of 8 seeds still collapsed. So a session now sends no new transaction to a leader that has a threshold and is silent.
 - Starting at 12 or 16 ms of unexplained delay instead of 24. That passed `OverloadTest`, but the burst after the stall of *another* machine started throttling in 4 and 2 of 4 seeds.
+  With gathered leaders and longer rounds, 24 and 32 ms did so in 2 and 1 of 4, so the limit is 40 ms. One seed still did, so a recent stall of the
+  loop itself also excuses a burst of its length.
 - Learning a slow link from a latency that stays within 25% while throttling. It varies by whole round trips, so that rarely held. Prepares that arrive behind fewer than 8 others now show it directly.
   Using their latency also when it is low delayed the reaction to saturated links, and one seed lost half its goodput.

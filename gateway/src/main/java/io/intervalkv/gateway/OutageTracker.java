@@ -12,10 +12,12 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Marks the calls of one session as <i>stalled</i> while a shard that they have accessed is
- * unavailable, so that {@link CallBudget} admits others. Confined to the session's loop.
+ * unavailable, or while a read waits as long as for a key that an outage holds, so that {@link CallBudget} admits others. Confined to the session's loop.
  */
 final class OutageTracker {
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(100);
+
+  private static final Duration MIN_STALLED_READ_TIME = Duration.ofSeconds(1);
 
   private final EventLoop loop;
   private final Database database;
@@ -47,7 +49,7 @@ final class OutageTracker {
   private void sweepCalls() {
     isSweepScheduled = false;
     for (CallShards call : calls) {
-      call.account.setStalled(call.shardIds.stream().anyMatch(access::isShardUnavailable));
+      call.account.setStalled(loop.getMonotonicNanos() >= call.readStallNanos || call.shardIds.stream().anyMatch(access::isShardUnavailable));
     }
     scheduleSweep();
   }
@@ -57,8 +59,18 @@ final class OutageTracker {
     private final CallBudget.Account account;
     private final BitSet shardIds = new BitSet();
 
+    private long readStallNanos = Long.MAX_VALUE;
+
     private CallShards(CallBudget.Account account) {
       this.account = account;
+    }
+
+    void startRead() {
+      readStallNanos = loop.getMonotonicNanos() + MIN_STALLED_READ_TIME.toNanos();
+    }
+
+    void finishRead() {
+      readStallNanos = Long.MAX_VALUE;
     }
 
     void addKey(Key key) {

@@ -394,7 +394,9 @@ final class TransactionStream implements GatewayCall {
     state = State.BUSY;
     // The read of a snapshot continues after the end of its stream.
     account.addReference();
-    rows.thenAccept(this::sendRows)
+    shards.startRead();
+    rows.whenComplete((_, _) -> shards.finishRead())
+        .thenAccept(this::sendRows)
         .exceptionally(
             failure -> {
               if (view instanceof Transaction) {

@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The effect of an unavailable shard on the calls for other shards. */
 class GatewayIsolationTest {
@@ -69,9 +68,6 @@ class GatewayIsolationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Reads that wait for a key of an undecided transaction count toward --max-calls",
-      withExceptions = AssertionError.class)
   void servesAFreeKeyWhileCallsWaitForAKeyThatAnOutageHolds() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(4, 8);
         Database database = cluster.connect();

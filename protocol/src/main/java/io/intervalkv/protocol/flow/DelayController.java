@@ -24,6 +24,9 @@ public final class DelayController {
   /** The threshold, in units of {@link Priorities#SCALE}. */
   private double level;
 
+  /** The level of the lowest priority in the last period that has admitted transactions. */
+  private double minLevel;
+
   private double previousRatio;
 
   public DelayController(long targetNanos) {
@@ -44,7 +47,7 @@ public final class DelayController {
   public void addSample(long delayNanos, long elapsedNanos, int minPriority, boolean isSaturated) {
     double ratio = Math.min((double) delayNanos / targetNanos, MAX_DELAY_RATIO);
     double periodRatio = Math.min((double) elapsedNanos / targetNanos, MAX_DELAY_RATIO);
-    double minLevel = (double) minPriority / Priorities.SCALE;
+    minLevel = minPriority == 0 ? minLevel : (double) minPriority / Priorities.SCALE;
     if (ratio > 1 && level < minLevel - INEFFECTIVE_LEVEL_DISTANCE) {
       if (isSaturated) {
         level = minLevel;

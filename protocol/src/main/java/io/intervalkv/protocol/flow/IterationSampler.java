@@ -4,7 +4,6 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import java.util.Arrays;
-import java.util.function.LongSupplier;
 
 /**
  * Times one iteration of an event loop in each interval, which is how long its input waits. It runs
@@ -27,7 +26,6 @@ public final class IterationSampler {
   }
 
   private final EventLoop loop;
-  private final LongSupplier cpuClock;
   private final Listener listener;
   private boolean isRunning;
   private int requestCount;
@@ -38,12 +36,8 @@ public final class IterationSampler {
   private long periodStartCpuNanos;
   private long iterationStartNanos;
 
-  /**
-   * @param cpuClock returns the CPU time of the loop's thread in nanoseconds
-   */
-  public IterationSampler(EventLoop loop, LongSupplier cpuClock, Listener listener) {
+  public IterationSampler(EventLoop loop, Listener listener) {
     this.loop = loop;
-    this.cpuClock = cpuClock;
     this.listener = listener;
   }
 
@@ -57,7 +51,7 @@ public final class IterationSampler {
     if (++requestCount >= SETTINGS.minRequestCount() && !isRunning) {
       isRunning = true;
       periodStartNanos = loop.getMonotonicNanos();
-      periodStartCpuNanos = cpuClock.getAsLong();
+      periodStartCpuNanos = loop.getCpuNanos();
       startSample();
     }
   }
@@ -71,7 +65,7 @@ public final class IterationSampler {
     long nowNanos = loop.getMonotonicNanos();
     long iterationNanos = nowNanos - iterationStartNanos;
     long elapsedNanos = nowNanos - periodStartNanos;
-    long cpuNanos = cpuClock.getAsLong();
+    long cpuNanos = loop.getCpuNanos();
     boolean isLoaded = requestCount >= SETTINGS.minRequestCount();
     isRunning =
         listener.handleSample(

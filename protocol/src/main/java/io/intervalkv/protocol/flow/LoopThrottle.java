@@ -4,19 +4,10 @@ import io.intervalkv.protocol.runtime.FlowControlSettings;
 
 /** The admission threshold that the queue of one event loop requires. */
 public final class LoopThrottle {
-  private final SaturationDetector detector;
-  private final boolean areStallsMeasured;
+  private final SaturationDetector detector = new SaturationDetector(FlowControlSettings.DEFAULT.loopDelayNanos(), /* stepDurationNanos= */ 0);
   private final DelayController controller;
 
-  /**
-   * @param areStallsMeasured whether the samples have their {@code stallNanos}; otherwise a first
-   *     delay of any length counts as a stall, and any growth beyond it as saturation
-   */
-  public LoopThrottle(long targetNanos, boolean areStallsMeasured) {
-    detector =
-        new SaturationDetector(
-            FlowControlSettings.DEFAULT.loopDelayNanos(), areStallsMeasured ? 0 : 1);
-    this.areStallsMeasured = areStallsMeasured;
+  public LoopThrottle(long targetNanos) {
     controller = new DelayController(targetNanos);
   }
 
@@ -35,7 +26,7 @@ public final class LoopThrottle {
     // A queue also stands under a fixed concurrency, and on a machine without idle cores.
     boolean isSaturated =
         detector.hasSustainedGrowth()
-            || (detector.hasGrown() && (getThreshold() > 0 || !areStallsMeasured))
+            || (detector.hasGrown() && getThreshold() > 0)
             || detector.isStanding();
     controller.addSample(delayNanos, elapsedNanos, minPriority, isSaturated);
   }

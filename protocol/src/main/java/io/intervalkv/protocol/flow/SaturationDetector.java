@@ -27,6 +27,11 @@ public final class SaturationDetector {
   /** A queue is standing if its delay is above the target for over 4/5 of the time. */
   private static final int DRAINED_TIME_WEIGHT = 4;
 
+  private static final long MAX_RECENT_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A stall is forgotten after this many times its length. */
+  private static final int STALL_MEMORY_FACTOR = 64;
+
   private static final long NO_BACKLOG = -1;
 
   private final long targetNanos;
@@ -37,6 +42,10 @@ public final class SaturationDetector {
 
   private long stepDelayNanos;
   private long totalStallNanos;
+
+  /** Where this host stalls, others probably do too, and their backlogs arrive as bursts. */
+  private long recentStallNanos;
+
   private long growthNanos;
   private int growingSampleCount;
   private long standingNanos;
@@ -57,6 +66,7 @@ public final class SaturationDetector {
    * @param elapsedNanos the time since the previous sample
    */
   public void addSample(long delayNanos, long stallNanos, long elapsedNanos) {
+    recentStallNanos = Math.max(0, recentStallNanos - elapsedNanos / STALL_MEMORY_FACTOR);
     if (delayNanos <= targetNanos) {
       standingNanos = Math.max(0, standingNanos - DRAINED_TIME_WEIGHT * elapsedNanos);
       backlogNanos = NO_BACKLOG;
@@ -73,7 +83,8 @@ public final class SaturationDetector {
       stepDelayNanos = Math.max(stepDelayNanos, delayNanos);
     }
     totalStallNanos += stallNanos;
-    growthNanos = delayNanos - Math.max(stepDelayNanos, totalStallNanos);
+    recentStallNanos = Math.max(recentStallNanos, Math.min(stallNanos, MAX_RECENT_STALL_NANOS));
+    growthNanos = delayNanos - Math.max(stepDelayNanos, Math.max(totalStallNanos, recentStallNanos));
     growingSampleCount = growthNanos > targetNanos ? growingSampleCount + 1 : 0;
   }
 
@@ -87,8 +98,13 @@ public final class SaturationDetector {
     return (isGrowing() && backlogNanos >= MIN_SATURATED_BACKLOG_NANOS) || isGrowingFast();
   }
 
+  /** Returns whether the growth exceeds the step, which may be a round trip that some waits repeat. */
+  public boolean hasDoubled() {
+    return growthNanos > stepDelayNanos;
+  }
+
   /** Like {@link #isGrowing}, but for the last sample alone. */
-  boolean hasGrown() {
+  public boolean hasGrown() {
     return growingSampleCount > 0;
   }
 

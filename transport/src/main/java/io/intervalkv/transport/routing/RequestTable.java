@@ -16,8 +16,8 @@ final class RequestTable {
     return requestCount >= MAX_REQUEST_COUNT || totalBytes >= MAX_BYTES;
   }
 
-  boolean isHalfFull() {
-    return requestCount >= MAX_REQUEST_COUNT / 2 || totalBytes >= MAX_BYTES / 2;
+  boolean isNearlyFull() {
+    return requestCount >= MAX_REQUEST_COUNT / 4 * 3 || totalBytes >= MAX_BYTES / 4 * 3;
   }
 
   int getRequestCount() {

@@ -366,8 +366,8 @@ public final class ShardRouter implements ShardRequester {
           handler, scope.isClosed() ? "the router is closed" : "too many requests are pending");
       return 0;
     }
-    // The other half is left to the shards that answer, and to commits and their outcomes.
-    if (requests.isHalfFull()
+    // The rest is left to the shards that answer, and to commits and their outcomes.
+    if (requests.isNearlyFull()
         && (request instanceof Request.Read || request instanceof Request.Scan)
         && !(handler instanceof AvailabilityProbe)
         && isUnavailable(route)) {

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times in these tests are simulated. */
 class ShardRouterTest {
@@ -391,9 +390,6 @@ class ShardRouterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Half of the capacity is reserved, even if no other request needs it",
-      withExceptions = AssertionError.class)
   void keepsReadsOfAnUnavailableShardWhileItHasUnusedCapacity() {
     assertReadsWaitDuringOutage(/* readCount= */ 140_000);
   }

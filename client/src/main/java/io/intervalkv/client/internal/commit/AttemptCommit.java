@@ -87,7 +87,7 @@ public final class AttemptCommit {
       refuseCommit(Admission.createLateRefusal());
     } else if (admission.tryAdmitCommit(accesses)) {
       CommitReservation.runAfterReservation(
-          attempt, admission, deadlineNanos, this::claimBlindWrites);
+          attempt, deadlineNanos, this::claimBlindWrites);
     } else {
       attempt.context.trace.startStage(Stage.ADMISSION);
       admission.deferAttempt(deadlineNanos, this::admitCommit, this::refuseCommit);
