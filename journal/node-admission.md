@@ -123,3 +123,8 @@ What failed:
 - Any growth of the log's delay after its step. Waits repeat the round trip, so the delay must now double.
 - Learning a slow link from a latency that stays within 25% while throttling. It varies by whole round trips, so that rarely held. Prepares that arrive behind fewer than 8 others now show it directly.
   Using their latency also when it is low delayed the reaction to saturated links, and one seed lost half its goodput.
+
+## A saturated session that never throttled
+
+After a first delay of any length had become a stall, `OverloadTest.keepsGoodputIfTheLoopOfTheSessionIsTheBottleneck` committed nothing in one seed. The session's iterations
+took 21, 62, 154 and 254 ms, but a sample of 1 to 4 ms directly after each ended the backlog, so each counted as a new stall. A session now ignores such brief samples.

@@ -31,7 +31,11 @@ public final class LoopThrottle {
 
   /** The parameters are those of {@link IterationSampler.Listener}. */
   public void addSample(long delayNanos, long stallNanos, long elapsedNanos, int minPriority) {
-    detector.addSample(delayNanos, stallNanos, elapsedNanos);
+    // A sample that directly follows a long iteration is too brief to show that the queue drained.
+    // If it ended the backlog, each longer iteration would count as a new stall.
+    if (areStallsMeasured || elapsedNanos >= FlowControlSettings.DEFAULT.loopDelayNanos()) {
+      detector.addSample(delayNanos, stallNanos, elapsedNanos);
+    }
     // A queue also stands under a fixed concurrency, and on a machine without idle cores.
     boolean isSaturated =
         detector.hasSustainedGrowth()
