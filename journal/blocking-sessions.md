@@ -137,3 +137,19 @@ own copy of the code on cold caches; it was not profiled. An earlier pair with b
 - **Decisions wait for the session's next packet.** That packet is 13 ms away on average, and the keys stay held until then. The proxy merges decisions with
   the requests of other sessions instead.
 - **Sessions share a loop thread.** The benchmark would gain, but a process with one session would not.
+
+## A session that lost its channels
+
+`SessionIoLoopTest` hung once with three virtual callers on a busy machine. The probable cause comes from reading: a replaced poller could close the old selector before the channels had
+moved. Their keys were then cancelled, and the move skipped them. A registration now keeps its own interest set. No test forces that order yet.
+
+## Alternating runs on 32 cores
+
+`678d0f45` against `7090a3db`, three runs each of 12 and 15 s, with each build's own `bench`. The newer one also runs the nodes' warm-up. No run had a failure or a violation.
+
+| Run | Build | Server CPU, µs | Client CPU, µs | Commit p99, ms | End-to-end p99, ms |
+|---|---|---|---|---|---|
+| 24,000/s, `--sessions 320 --blocking --proxy --no-hints` | `678d0f45` | 368, 347, 363 | 480, 459, 481 | 31, 17, 29 | 73, 38, 63 |
+| | `7090a3db` | 272, 279, 275 | 264, 266, 271 | 16, 15, 31 | 37, 33, **115** |
+| 6,000/s, `--loops 2 --round-trip-ms 1.5` | `678d0f45` | 631, 585, 595 | 129, 116, 119 | 10.5, 9.7, 9.7 | 22, 20, 20 |
+| | `7090a3db` | 286, 291, 315 | 100, 100, 107 | 11.8, 11.7, 12.0 | 25, 25, 25 |

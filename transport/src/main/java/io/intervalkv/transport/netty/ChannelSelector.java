@@ -128,6 +128,9 @@ final class ChannelSelector {
     private final NioIoHandle handle;
     private SelectionKey key;
 
+    /** The key cannot provide them once a replaced poller has closed its selector. */
+    private int interestOps;
+
     Registration(NioIoHandle handle) throws IOException {
       this.handle = handle;
       this.key = handle.selectableChannel().register(selector, 0, this);
@@ -135,10 +138,9 @@ final class ChannelSelector {
 
     private void moveKey() {
       try {
-        int interestOps = key.interestOps();
         key.cancel();
         key = handle.selectableChannel().register(selector, interestOps, this);
-      } catch (ClosedChannelException | CancelledKeyException exception) {
+      } catch (ClosedChannelException exception) {
         // Netty cancels the registration of a closed channel in a later task.
       }
     }
@@ -159,7 +161,7 @@ final class ChannelSelector {
       if (!isValid()) {
         return -1;
       }
-      int interestOps = ((NioIoOps) ops).value();
+      interestOps = ((NioIoOps) ops).value();
       key.interestOps(interestOps);
       recordChange();
       return interestOps;
