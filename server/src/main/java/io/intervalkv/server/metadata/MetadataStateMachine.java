@@ -29,7 +29,7 @@ public final class MetadataStateMachine implements StateMachine {
    *
    * @param timeEpoch see {@link LeaseRecord#epoch}; 0 if it is absent
    */
-  private record Content(@Nullable ClusterMap map, long timeEpoch) implements Encodable {
+  record Content(@Nullable ClusterMap map, long timeEpoch) implements Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       if (map != null) {
