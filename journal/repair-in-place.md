@@ -108,6 +108,9 @@ repairs had started; it had no control without a repair.
   destroyed a second one. An admission used to imply a complete state. With the definition above, 40,000 seeds pass.
 - A source with a hung disk still answered, so each step waited 2 minutes for it. A receiver now changes the source after 5 s without a chunk, and doubles that limit each time.
 - By reading: a leader did not know the term before its first stored entry. A member that ended exactly at an incomplete leader's snapshot could then never be filled.
+- By reading: the progress in memory advanced before its batch was written. A full disk or an I/O error stops the node, and a power loss keeps or drops the progress
+  with its rows, so those were safe. But the engine reports a write as damage if it fails with `Corruption` or a missing file. The next queued chunk was then written
+  behind a gap, which an injected failure confirmed. Such a write now stops the node too.
 
 The election of all voters that admitted a process beside a snapshot receiver is deleted, with its two known issues.
 

@@ -8,6 +8,7 @@ import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.StorageIoException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +45,7 @@ final class ReplicaStorage {
 
   private RepairProgress repairProgress = RepairProgress.NEVER_REPAIRED;
 
-  /** The end of the previous chunk of a repair, or null if its write has failed. */
+  /** The end of the previous chunk of a repair, or null if it was not written. */
   private byte @Nullable [] chunkEndKey;
 
   /** Creates an instance that keeps no deleted range, for the deletion of a replica's data. */
@@ -195,7 +196,7 @@ final class ReplicaStorage {
 
   /**
    * Writes {@code chunk} with the new progress, and returns whether that has completed the repair.
-   * It ignores a chunk that follows one whose write has met damage.
+   * It ignores a chunk that follows one whose reads have met damage.
    */
   boolean writeRepairChunk(RepairChunk chunk) {
     boolean isContiguous =
@@ -216,9 +217,20 @@ final class ReplicaStorage {
       recordCount =
           garbageCollector.addRepairRecords(recordCount, () -> rows.writeRows(chunk.differences()));
     }
-    repairProgress = repairProgress.advanceTo(keys, chunk.endKey(), appliedIndex, recordCount);
-    putMetadata(ReplicaKeys.REPAIR, repairProgress.encodeToBytes(), batch);
-    engine.write(batch);
+    RepairProgress nextProgress =
+        repairProgress.advanceTo(keys, chunk.endKey(), appliedIndex, recordCount);
+    putMetadata(ReplicaKeys.REPAIR, nextProgress.encodeToBytes(), batch);
+    try {
+      engine.write(batch);
+    } catch (CorruptStorageException exception) {
+      // Damage only suspends the replica. But the deleted ranges in memory already include this
+      // batch, and during a rewrite one of the two engines may have it. A restart reloads both.
+      throw new StorageIoException(
+          "cannot write a repair chunk of shardId=%d: %s"
+              .formatted(keys.shardId(), exception.getMessage()),
+          exception);
+    }
+    repairProgress = nextProgress;
     chunkEndKey = chunk.endKey();
     deletedRangeWriter.runProbes(storedBounds.gcVersion());
     return repairProgress.isComplete();

@@ -8,6 +8,8 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.file.CorruptStorageException;
+import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.memory.MemoryEngine;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,6 +72,30 @@ class ReplicaRepairTest {
     assertThat(restarted.isComplete()).isFalse();
     assertThat(laterSteps.readChunks(laterSteps.startStep()))
         .containsExactlyElementsOf(chunks.subList(5, chunks.size()));
+  }
+
+  /** The engine reports a failed write as damage if its message names a missing file. */
+  @Test
+  void skipsNoRowAfterAFailedWrite() {
+    for (int index = 0; index < KEY_COUNT; index++) {
+      source.putRow(Key.of("key" + index), 1, new byte[VALUE_BYTES], 0);
+    }
+    writeEntry(source);
+    List<byte[]> chunks = readRowChunks();
+    steps.writeChunk(chunks.getFirst());
+
+    targetEngine.failNextWrite(new CorruptStorageException("state", "No such file or directory"));
+    target.getRepair().writeChunk(chunks.get(1), 1, () -> {});
+    target.getRepair().writeChunk(chunks.get(2), 1, () -> {});
+
+    assertThatThrownBy(runtime::runUntilIdle)
+        .isInstanceOf(StorageIoException.class)
+        .hasMessageContaining("shardId=1")
+        .hasMessageContaining("No such file or directory");
+    targetEngine.simulateCrash(new SplittableRandom(1));
+    ReplicaState restarted = openStore(targetEngine).openReplica(1, ALL_KEYS).state();
+    new RepairSteps(runtime, source, runtime, restarted).finishRepair();
+    assertThat(computeChecksum(restarted)).isEqualTo(computeChecksum(source));
   }
 
   @Test
