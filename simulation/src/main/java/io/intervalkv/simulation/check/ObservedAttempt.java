@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the frames have revealed about one attempt. Each addition is checked. */
@@ -26,6 +25,10 @@ final class ObservedAttempt {
   private int[] participants = {};
   private @Nullable DeferredReads deferredReads;
   private @Nullable Decision decision;
+
+  /** Whether a frame has shown that the votes of the deferred participants are needed. */
+  private boolean isSecondRound;
+
   private boolean isResolutionPossible;
   private long intentOwnerId;
   private int rejectingShardId = -1;
@@ -38,9 +41,11 @@ final class ObservedAttempt {
     return decision;
   }
 
-  /** Returns the count of the votes that a commit needs at least. */
-  int getParticipantCount() {
-    return participants.length - (deferredReads == null ? 0 : deferredReads.getParticipantCount());
+  /** Returns the count of the votes that a commit needs, as far as the frames have shown. */
+  int getRequiredVoteCount() {
+    return deferredReads == null || isSecondRound
+        ? participants.length
+        : participants.length - deferredReads.getParticipantCount();
   }
 
   /** Returns the attempt's use of deferred reads so far, as the name of an event, or null. */
@@ -48,9 +53,7 @@ final class ObservedAttempt {
     if (deferredReads == null || !(decision instanceof Committed)) {
       return null;
     }
-    return votesByShard.size() > getParticipantCount()
-        ? "commit.with_deferred_votes"
-        : "commit.without_deferred_votes";
+    return isSecondRound ? "commit.with_deferred_votes" : "commit.without_deferred_votes";
   }
 
   long getIntentOwnerId() {
@@ -83,6 +86,7 @@ final class ObservedAttempt {
 
   void addShardState(int shardId, ParticipantState state) {
     if (state instanceof Vote vote) {
+      isSecondRound |= isDeferred(shardId) || exceedsDeferredReads(vote.lower());
       addVote(shardId, vote);
     } else if (state instanceof Decision reported) {
       if (reported instanceof Aborted && decision == null && !isResolutionPossible) {
@@ -101,10 +105,16 @@ final class ObservedAttempt {
     if (!isConsistent) {
       throw createFailure("has the outcome " + reported + " according to " + source);
     }
+    if (reported instanceof Committed(long version) && deferredReads != null) {
+      if (isSecondRound && !exceedsDeferredReads(version)) {
+        throw createFailure("had a second round, but is " + reported + " within " + deferredReads);
+      }
+      isSecondRound = exceedsDeferredReads(version);
+    }
     if (decision == null) {
       // A resolver does not send its own vote; all other inputs of a commit travel in frames.
       if (reported instanceof Committed
-          && (participants.length == 0 || votesByShard.size() < getParticipantCount() - 1)) {
+          && (participants.length == 0 || votesByShard.size() < getRequiredVoteCount() - 1)) {
         throw createFailure("is " + reported + " according to " + source + " before all votes");
       }
       decision = reported;
@@ -146,21 +156,24 @@ final class ObservedAttempt {
     }
     if (maxLower > minUpper) {
       addDecision(Aborted.UNSPECIFIED, "its votes");
-    } else if (deferredReads != null
-        && maxLower <= deferredReads.validThrough()
-        && hasUndeferredVotes(deferredReads)) {
-      long upper = Math.min(minUpper, deferredReads.validThrough());
+    } else if (votesByShard.size() == getRequiredVoteCount()) {
+      long upper =
+          deferredReads == null || isSecondRound
+              ? minUpper
+              : Math.min(minUpper, deferredReads.validThrough());
       addDecision(new Committed(Math.clamp(minPreferredVersion, maxLower, upper)), "its votes");
-    } else if (votesByShard.size() == participants.length) {
-      addDecision(new Committed(Math.clamp(minPreferredVersion, maxLower, minUpper)), "its votes");
+    } else if (decision != null) {
+      addDecision(decision, "an earlier frame");
     }
   }
 
-  private boolean hasUndeferredVotes(DeferredReads reads) {
-    return IntStream.range(0, participants.length)
-        .allMatch(
-            index ->
-                reads.containsParticipant(index) || votesByShard.containsKey(participants[index]));
+  private boolean isDeferred(int shardId) {
+    int index = Arrays.binarySearch(participants, shardId);
+    return deferredReads != null && index >= 0 && deferredReads.containsParticipant(index);
+  }
+
+  private boolean exceedsDeferredReads(long version) {
+    return deferredReads != null && version > deferredReads.validThrough();
   }
 
   private SimulationFailure createFailure(String problem) {

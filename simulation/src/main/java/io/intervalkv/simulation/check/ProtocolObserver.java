@@ -79,7 +79,7 @@ public final class ProtocolObserver {
    */
   public @Nullable Decision findFinalDecision(AttemptId id) {
     ObservedAttempt attempt = getAttempt(id);
-    return attempt.getDecision() == null && attempt.getParticipantCount() != 1
+    return attempt.getDecision() == null && attempt.getRequiredVoteCount() != 1
         ? ParticipantState.Aborted.UNSPECIFIED
         : attempt.getDecision();
   }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.DecisionFunction;
+import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.ReadResult;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.Test;
 
 class ProtocolObserverTest {
   private static final AttemptId ID = new AttemptId(1, 2, 3);
+  private static final AttemptId DEFERRING_ID = new AttemptId(4, 5, 6);
   private static final Key KEY = Key.of("key");
   private static final Request PREPARE =
       new Request.Prepare(
@@ -117,6 +121,47 @@ class ProtocolObserverTest {
     assertThatThrownBy(
             () -> observeFrame(1, new Request.Decide(ID, Aborted.UNSPECIFIED, false), null))
         .hasMessageContaining("no reply implies");
+  }
+
+  /** Prepares an attempt on shards 1 to 4 whose reads on the last three are valid through 100. */
+  private Request prepareDeferringAttempt() {
+    Request prepare =
+        new Request.Prepare(
+            DEFERRING_ID,
+            DecisionFunction.DEFERRING_VERSION,
+            new int[] {1, 2, 3, 4},
+            0,
+            1,
+            1,
+            10,
+            List.of(),
+            List.of(),
+            IntentClaim.NO_OWNER,
+            TransactionTag.NONE,
+            new DeferredReads(100, 0b1110));
+    observeFrame(1, prepare, null);
+    return prepare;
+  }
+
+  @Test
+  void requiresDeferredVotesForCommitAboveTheirReads() {
+    Request prepare = prepareDeferringAttempt();
+    assertThatThrownBy(() -> observeFrame(1, prepare, new Reply.StateReply(new Committed(101))))
+        .hasMessageContaining("before all votes");
+    observeFrame(1, prepare, new Reply.StateReply(new Vote(101, 200, 150)));
+    observeFrame(2, prepare, new Reply.StateReply(new Vote(10, 200, 150)));
+    assertThat(observer.findFinalDecision(DEFERRING_ID)).isEqualTo(Aborted.UNSPECIFIED);
+    assertThatThrownBy(() -> observeFrame(1, prepare, new Reply.StateReply(new Committed(150))))
+        .hasMessageContaining("before all votes");
+  }
+
+  @Test
+  void rejectsDeferredVoteAfterCommitWithinTheReads() {
+    Request prepare = prepareDeferringAttempt();
+    observeFrame(1, prepare, new Reply.StateReply(new Vote(10, 200, 150)));
+    assertThat(observer.findDecision(DEFERRING_ID)).isEqualTo(new Committed(100));
+    assertThatThrownBy(() -> observeFrame(2, prepare, new Reply.StateReply(new Vote(10, 200, 150))))
+        .hasMessageContaining("had a second round");
   }
 
   @Test
