@@ -344,6 +344,22 @@ class ReportedFaultTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void acceptsOnOtherShardsTheVersionsOfLongClockError() {
+    cluster.getScheduler().advanceTime(Duration.ofMillis(300));
+    long firstVersion = commitWrite(database);
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(3_600_000_000L));
+    // The cluster time follows the wall clocks only after an error of 30 s.
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(40));
+    readKey(database.beginTransaction(), key);
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(0));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(6));
+    Database session = connectNewSession();
+    readKey(session.beginTransaction(), key);
+    assertThat(commitWrite(session)).isGreaterThan(firstVersion + 3_000_000_000L);
+    assertThat(readKey(session.beginTransaction(), keys.getLast()).value()).isEmpty();
+  }
+
+  @Test
   void refusesFarFutureTokenWithoutEffectOnLaterVersions() {
     long version = commitWrite(database);
     TransactionOptions options =

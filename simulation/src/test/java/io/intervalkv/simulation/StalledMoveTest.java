@@ -214,6 +214,19 @@ class StalledMoveTest {
   }
 
   @Test
+  void cancelsBalancingMovesForARepeatedDrainOnlyOnceItsTargetHasSpace() {
+    SimulatedCluster cluster = startRefusedDrain();
+    List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
+    assertBalancingMovesSurvive(cluster, () -> drainNode(cluster, 1));
+
+    setFreeBytes(getNode(cluster, 4), DISK_BYTES);
+    drainNode(cluster, 1);
+    waitForReports(cluster);
+
+    assertThat(shards).anyMatch(shard -> hasShardChanged(cluster, shard));
+  }
+
+  @Test
   void cancelsBalancingMovesForARebuildWhoseTargetHasRefused() {
     SimulatedCluster cluster = startRefusedDrain();
     List<ShardInfo> shards = cluster.findLatestMap().orElseThrow().listHostedShards(5);
