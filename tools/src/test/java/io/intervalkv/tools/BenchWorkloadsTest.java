@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
+import io.intervalkv.bench.documents.DocumentBenchmark;
 import io.intervalkv.cli.CommandResult;
 import io.intervalkv.cli.Commands;
+import io.intervalkv.cli.ExitCode;
+import io.intervalkv.client.Database;
 import io.intervalkv.localcluster.LocalCluster;
+import io.intervalkv.localcluster.LoopbackPorts;
+import io.intervalkv.protocol.Key;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,15 +49,54 @@ class BenchWorkloadsTest {
   }
 
   @Test
+  void loadsDocumentsFromTwoMachinesAndResumesWithoutRewritingThem() {
+    String flags =
+        "documents --dataset 1 --keys 1500 --value-bytes 48000 --rate 20 --warmup-seconds 0 --seconds 1 --reuse-data --verify-all";
+    String machineFlags =
+        "%s --machine-count 2 --coordinator %s:%d --machine-index "
+            .formatted(flags, LoopbackPorts.HOST, LoopbackPorts.findFreeRange(1));
+    CompletableFuture<CommandResult> otherMachine =
+        CompletableFuture.supplyAsync(
+            () -> runCommand(machineFlags + 1), Thread::startVirtualThread);
+    JsonObject result = runBenchmark(machineFlags + 0 + " --seed 1");
+    assertThat(otherMachine.join().exitCode()).as(otherMachine.join().stderr()).isZero();
+    assertThat(result.get("verified_document_count").getAsInt()).isEqualTo(1500);
+    assertThat(result.get("request_count").getAsInt()).isBetween(1, 19);
+
+    // Without its marker, the load counts as interrupted after its last segment.
+    try (Database database = Database.connect(cluster.getConnectString())) {
+      database.runTransaction(
+          transaction -> {
+            transaction.delete(createDocumentKey(-1));
+            transaction.delete(createDocumentKey(1499));
+            return true;
+          });
+    }
+    CommandResult resumption = runCommand(flags);
+    assertThat(resumption.stderr()).contains("Loading 1,500 documents");
+    assertThat(resumption.getStdout()).contains("absent document: index 1499");
+    assertThat(resumption.exitCode()).isEqualTo(ExitCode.VIOLATION);
+  }
+
+  private static Key createDocumentKey(int index) {
+    return Key.of(ByteBuffer.allocate(6).putShort((short) 1).putInt(index).array())
+        .withNamespace(DocumentBenchmark.NAMESPACE);
+  }
+
+  @Test
   void timesEachOperationThroughEachInterface() {
     JsonObject result = runBenchmark("operations --warmup-seconds 0 --seconds 1");
     // 12 cases for each form of the Java client and for the gateway, and 8 for the command line.
     assertThat(result.getAsJsonArray("cases")).hasSize(44);
   }
 
+  private static CommandResult runCommand(String flags) {
+    return Commands.runClient(
+        cluster.getConnectString(), ("bench " + flags + " --json").split(" "));
+  }
+
   private static JsonObject runBenchmark(String flags) {
-    CommandResult result =
-        Commands.runClient(cluster.getConnectString(), ("bench " + flags + " --json").split(" "));
+    CommandResult result = runCommand(flags);
     assertThat(result.exitCode()).as(result.stderr() + result.getStdout()).isZero();
     return JsonParser.parseString(result.getStdout()).getAsJsonObject();
   }

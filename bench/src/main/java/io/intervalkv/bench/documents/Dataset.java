@@ -21,6 +21,7 @@ final class Dataset {
   private final int maxGroupSize;
   private final int blockSize;
   private final int blockCount;
+  private final long valueBytes;
 
   /** Rounds {@code minDocumentCount} up to whole blocks. */
   Dataset(int datasetIndex, int minDocumentCount, DocumentFormat format) {
@@ -32,6 +33,7 @@ final class Dataset {
             Limits.MAX_TRANSACTION_BYTES / (format.fixedBytes() + Limits.MAX_KEY_BYTES));
     blockSize = MIN_GROUP_SIZE + maxGroupSize;
     blockCount = Math.ceilDiv(minDocumentCount, blockSize);
+    valueBytes = IntStream.range(0, blockCount * blockSize).mapToLong(format::computeSize).sum();
   }
 
   DocumentFormat getFormat() {
@@ -46,10 +48,11 @@ final class Dataset {
     return 2 * blockCount;
   }
 
-  long computeValueBytes() {
-    return IntStream.range(0, getDocumentCount()).mapToLong(format::computeSize).sum();
+  long getValueBytes() {
+    return valueBytes;
   }
 
+  /** With the group count as {@code groupIndex}, the group starts at the document count. */
   DocumentGroup computeGroup(int groupIndex) {
     int blockIndex = groupIndex / 2;
     int firstSize = MIN_GROUP_SIZE + blockIndex % (maxGroupSize - MIN_GROUP_SIZE + 1);
@@ -72,5 +75,13 @@ final class Dataset {
   /** Returns the key whose value describes the last complete load. */
   Key createLoadMarkerKey() {
     return createKey(-1);
+  }
+
+  Key createLoadProgressKey() {
+    return createKey(-2);
+  }
+
+  Key createVerificationProgressKey() {
+    return createKey(-3);
   }
 }

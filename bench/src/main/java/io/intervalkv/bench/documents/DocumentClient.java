@@ -55,10 +55,9 @@ final class DocumentClient {
             });
   }
 
-  /** Like {@link #readGroup}, but with a long timeout, after which the future fails. */
-  CompletableFuture<?> verifyGroup(Database database, DocumentGroup group) {
-    return database.runTransactionAsync(
-        DocumentLoader.BULK_OPTIONS, transaction -> readRevision(transaction, group, false));
+  /** Like {@link #readGroup}, but unmeasured, and with retries until a long timeout. */
+  CompletableFuture<?> verifyGroup(BulkTransactions transactions, DocumentGroup group) {
+    return transactions.runTransaction(transaction -> readRevision(transaction, group, false));
   }
 
   private CompletableFuture<Optional<Revision>> readRevision(

@@ -12,8 +12,9 @@ import java.util.List;
  *
  * @param valueBytes the sum of the sizes of all documents
  * @param loadSeconds 0 if the data was reused
- * @param updates also holds the resource use of the client process
+ * @param updates also holds the resource use of the client processes
  * @param verifiedGroupCount the updated groups that were read again after the run
+ * @param verifiedDocumentCount the documents that a pass over the whole dataset has read, or 0
  */
 public record DocumentResult(
     DocumentSettings settings,
@@ -25,6 +26,8 @@ public record DocumentResult(
     PerformanceSummary reads,
     ServerMeasurements servers,
     int verifiedGroupCount,
+    long verifiedDocumentCount,
+    double verificationSeconds,
     long violationCount,
     List<String> violations) {
 
@@ -48,6 +51,8 @@ public record DocumentResult(
     report.addLatency("read", reads.getEndToEndLatency());
     report.addCost(updates, servers);
     report.addField("verified_group_count", verifiedGroupCount);
+    report.addField("verified_document_count", verifiedDocumentCount);
+    report.addDecimal("verification_seconds", verificationSeconds);
     report.addViolations(violationCount, violations);
     return report.formatFields();
   }
@@ -75,7 +80,12 @@ public record DocumentResult(
         100 * reads.summarizeRun().failedRatio());
     report.addLatency("Read", reads.getEndToEndLatency());
     report.addLine("Elections", "%,d", servers.electionCount());
-    report.addLine("Verified", "every read, and %,d updated groups again", verifiedGroupCount);
+    report.addLine(
+        "Verified",
+        "every read; then %,d updated groups and %,d of all documents, in %.1f s",
+        verifiedGroupCount,
+        verifiedDocumentCount,
+        verificationSeconds);
     report.addViolations(violationCount, violations);
     return report.formatLines();
   }

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -33,6 +34,8 @@ public final class MachineGroup {
   public interface Program<T> {
     T runProgram(MachineGroup group) throws IOException, InterruptedException;
   }
+
+  private record Flags(Map<String, String> valuesByName) {}
 
   private static final Duration ERROR_DELIVERY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -119,6 +122,25 @@ public final class MachineGroup {
   /** Returns the highest {@code value} of all machines, and so also waits for them. */
   public long findMaximum(long value) throws IOException, InterruptedException {
     return reduceValues(value, Math::max);
+  }
+
+  public void waitForMachines() throws IOException, InterruptedException {
+    findMaximum(0);
+  }
+
+  /** Throws on the coordinator unless each machine has the same values in {@code flags}. */
+  public void checkEqualFlags(Map<String, String> flags) throws IOException, InterruptedException {
+    List<Flags> machines = gatherValues(new Flags(flags), Flags.class);
+    for (int index = 1; index < machines.size(); index++) {
+      for (Map.Entry<String, String> flag : flags.entrySet()) {
+        String value = machines.get(index).valuesByName().get(flag.getKey());
+        if (!flag.getValue().equals(value)) {
+          throw new IllegalArgumentException(
+              "%s is %s on machine %d, and %s on the coordinator"
+                  .formatted(flag.getKey(), value, index, flag.getValue()));
+        }
+      }
+    }
   }
 
   public long computeSum(long value) throws IOException, InterruptedException {

@@ -36,6 +36,7 @@ public record BenchmarkSettings(
     SessionFlags sessions,
     Fault fault,
     HistoryCheck historyCheck,
+    boolean areReplicasCompared,
     int keysPerTransaction,
     boolean isDataReused,
     UpdateMode updateMode,
@@ -100,9 +101,7 @@ public record BenchmarkSettings(
       throw new IllegalArgumentException(
           "--reuse-data cannot be used with --counters, which have no run id");
     }
-    if (machine.machineCount() > 1 && cluster.connectString() == null) {
-      throw new IllegalArgumentException("--machine-count needs a running cluster and --connect");
-    }
+    cluster.checkMachines(machine);
     if (fault.canWipeDisk() && cluster.nodeCount() < 3) {
       throw new IllegalArgumentException(
           "--fault %s loses a disk, so it needs --nodes 3 or more".formatted(fault));

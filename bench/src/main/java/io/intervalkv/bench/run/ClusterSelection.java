@@ -4,6 +4,7 @@ import io.intervalkv.bench.cluster.ClusterFeature;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.cluster.InstrumentedCluster;
 import io.intervalkv.bench.fault.Fault;
+import io.intervalkv.bench.machine.MachineSettings;
 import io.intervalkv.bench.store.PeerDriver;
 import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.localcluster.LocalClusterSettings;
@@ -95,6 +96,13 @@ public record ClusterSelection(
         InstrumentedCluster.startTemporary(settings, features, serverCpus);
     cluster.getNetwork().setRoundTrip(Duration.ofNanos(Math.round(roundTripMillis * 1e6)));
     return cluster;
+  }
+
+  /** Throws if several machines would each start a temporary cluster. */
+  public void checkMachines(MachineSettings machine) {
+    if (machine.machineCount() > 1 && connectString == null) {
+      throw new IllegalArgumentException("--machine-count needs a running cluster and --connect");
+    }
   }
 
   public String getConnectString(@Nullable LocalCluster temporaryCluster) {

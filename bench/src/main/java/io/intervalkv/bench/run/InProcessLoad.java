@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Generates the requests of one run in this process, and measures it and the servers meanwhile. */
 public final class InProcessLoad {
@@ -42,22 +43,29 @@ public final class InProcessLoad {
             : InFlightRequests.createForOpenLoop(timeline, rate);
   }
 
-  /** Returns when the last request has ended. Calls {@code requestSource} on this thread. */
+  /**
+   * Returns when the last request has ended. Calls {@code requestSource} on this thread.
+   *
+   * @param monitor null if another machine measures the servers
+   */
   public ClientResourceUse runRequests(
       List<Database> sessions,
-      ClusterMonitor monitor,
+      @Nullable ClusterMonitor monitor,
       RandomGenerator random,
       Supplier<Request> requestSource)
       throws IOException, InterruptedException {
     CompletableFuture<ClientResourceUse> use = ClientResourceUse.measureUse(sessions, timeline);
-    BackgroundTask<Boolean> polling = BackgroundTask.startStatusPolling(monitor, timeline);
+    BackgroundTask<Boolean> polling =
+        monitor == null ? null : BackgroundTask.startStatusPolling(monitor, timeline);
     if (clientCount > 0) {
       runClosedLoop(requestSource);
     } else {
       runOpenLoop(random, requestSource);
     }
     inFlight.waitForAll();
-    polling.waitForResult();
+    if (polling != null) {
+      polling.waitForResult();
+    }
     return use.join();
   }
 

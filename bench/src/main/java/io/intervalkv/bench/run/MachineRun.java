@@ -4,6 +4,7 @@ import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.ClockOffset;
 import io.intervalkv.bench.machine.MachineGroup;
 import io.intervalkv.bench.machine.MachineSettings;
+import io.intervalkv.bench.machine.StartTime;
 import io.intervalkv.bench.measurement.ClientResourceUse;
 import io.intervalkv.bench.measurement.ShardStalls;
 import io.intervalkv.bench.measurement.Timeline;
@@ -33,16 +34,10 @@ import java.util.function.Consumer;
  * Each phase is collective. Its result is complete only on the coordinator.
  */
 final class MachineRun implements AutoCloseable {
-  /** Lets the timeline reach every client process before its first arrival. */
-  private static final long START_DELAY_MILLIS = 200;
-
   /** At a commit latency of 2 ms, the process has one commit in flight on average. */
   private static final int MAX_KILLED_CLIENT_RATE = 500;
 
   private static final int LOAD_STEP_KEY_COUNT = 5_000_000;
-
-  /** The start of the warm-up on both clocks of the coordinator. */
-  private record StartTime(long millis, long nanos) {}
 
   /** What this machine has learned from its logs. */
   record LogAnalysis(ReservationVerifier verifier, List<ShardStalls.Stall> stallBySecond) {}
@@ -125,21 +120,11 @@ final class MachineRun implements AutoCloseable {
           "%d machines are ready; their clocks are aligned within %,d us"
               .formatted(machine.machineCount(), maxClockErrorNanos / 1000));
     }
-    // Starts at a full second, so that each row of the timeline is one second of Unix time.
-    long startMillis = Math.ceilDiv(System.currentTimeMillis() + START_DELAY_MILLIS, 1000) * 1000;
-    StartTime start =
-        group.broadcastValue(
-            new StartTime(startMillis, Timeline.convertToNanoTime(startMillis)), StartTime.class);
-    long startNanos = start.nanos() - clockOffset.nanos();
-    if (!machine.isCoordinator()) {
-      startMillis =
-          System.currentTimeMillis()
-              + TimeUnit.NANOSECONDS.toMillis(startNanos - System.nanoTime());
-    }
-    measurementStartNanos = startNanos + TimeUnit.SECONDS.toNanos(settings.warmupSeconds());
-    Timeline timeline = new Timeline(startMillis, settings.warmupSeconds(), settings.seconds());
+    StartTime start = StartTime.agreeOnStart(group, clockOffset);
+    measurementStartNanos = start.nanos() + TimeUnit.SECONDS.toNanos(settings.warmupSeconds());
+    Timeline timeline = new Timeline(start.millis(), settings.warmupSeconds(), settings.seconds());
     for (WorkerProcess worker : workers) {
-      worker.startRun(new WorkerSettings.Start(timeline, start.millis()));
+      worker.startRun(new WorkerSettings.Start(timeline, start.coordinatorMillis()));
     }
     progress.accept(
         "Running %,d requests/s for %d s, after a warm-up of %d s"

@@ -142,16 +142,20 @@ public final class ReservationBenchmark {
           new BackgroundTask<>(
               "the replica comparison",
               () -> {
-                if (!(monitor instanceof ClusterMonitor clusterMonitor)) {
-                  return new ReplicaComparison.Result(0, List.of(), List.of());
+                if (monitor instanceof ClusterMonitor clusterMonitor) {
+                  waitForRecovery(clusterMonitor);
+                  if (settings.areReplicasCompared()) {
+                    return compareReplicas(connectString);
+                  }
                 }
-                waitForRecovery(clusterMonitor);
-                return compareReplicas(connectString);
+                return new ReplicaComparison.Result(0, List.of(), List.of());
               });
       MachineRun.LogAnalysis logs = run.analyzeLogs(violations);
       reportStep(timeline, "Read the request logs");
       ReplicaComparison.Result replicas = comparison.waitForResult();
-      reportStep(timeline, "Compared the replicas");
+      reportStep(
+          timeline,
+          settings.areReplicasCompared() ? "Compared the replicas" : "Waited for the recovery");
       VerificationResult verification = run.verifyStore(logs.verifier());
       reportStep(timeline, "Verified the data");
       return new BenchmarkResult(

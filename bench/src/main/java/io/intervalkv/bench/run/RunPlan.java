@@ -7,7 +7,6 @@ import io.intervalkv.bench.workload.ReservationParameters;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What the coordinator decides for all machines.
@@ -19,17 +18,13 @@ record RunPlan(
     OverloadedKeys overloadedKeys,
     HistoryPartition history,
     List<Integer> clientProcessCounts) {
-  private record MachineFlags(Map<String, String> sharedFlags, int clientProcessCount) {}
-
   /** Is collective. Throws if the flags of the machines describe different runs. */
   static RunPlan agreeOnPlan(MachineGroup group, BenchmarkSettings settings)
       throws IOException, InterruptedException {
-    List<MachineFlags> machines =
-        group.gatherValues(
-            new MachineFlags(settings.getSharedFlags(), settings.clientProcessCount()),
-            MachineFlags.class);
+    group.checkEqualFlags(settings.getSharedFlags());
+    List<Integer> processCounts = group.gatherValues(settings.clientProcessCount(), Integer.class);
     return group.broadcastValue(
-        machines.isEmpty() ? null : createPlan(settings, machines), RunPlan.class);
+        processCounts.isEmpty() ? null : createPlan(settings, processCounts), RunPlan.class);
   }
 
   /** Returns the first client index of a machine. The machine count gives the first unused one. */
@@ -41,17 +36,7 @@ record RunPlan(
     return getFirstClientIndex(clientProcessCounts.size());
   }
 
-  private static RunPlan createPlan(BenchmarkSettings settings, List<MachineFlags> machines) {
-    for (int index = 1; index < machines.size(); index++) {
-      for (Map.Entry<String, String> flag : settings.getSharedFlags().entrySet()) {
-        String value = machines.get(index).sharedFlags().get(flag.getKey());
-        if (!flag.getValue().equals(value)) {
-          throw new IllegalArgumentException(
-              "%s is %s on machine %d, and %s on the coordinator"
-                  .formatted(flag.getKey(), value, index, flag.getValue()));
-        }
-      }
-    }
+  private static RunPlan createPlan(BenchmarkSettings settings, List<Integer> processCounts) {
     ReservationParameters parameters =
         new ReservationParameters(
             new SecureRandom().nextLong(),
@@ -68,7 +53,7 @@ record RunPlan(
             parameters, settings.rate(), settings.maxKeyWriteRate()),
         settings
             .historyCheck()
-            .planPartition(settings.countRequests(), machines.size(), settings.seed()),
-        machines.stream().map(MachineFlags::clientProcessCount).toList());
+            .planPartition(settings.countRequests(), processCounts.size(), settings.seed()),
+        processCounts);
   }
 }

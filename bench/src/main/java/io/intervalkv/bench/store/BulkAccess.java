@@ -22,8 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -43,10 +41,6 @@ final class BulkAccess implements StoreReader {
       Math.min(4 * Runtime.getRuntime().availableProcessors(), 32);
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
-
-  private static final int MAX_REFUSAL_COUNT = 600;
-  private static final Executor RETRY_EXECUTOR =
-      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
   private record Batch(Database session, List<Key> keys, int[] indexes) {}
 
@@ -258,20 +252,8 @@ final class BulkAccess implements StoreReader {
   /** Repeats a batch that the session has refused because a node is overloaded. */
   private static CompletableFuture<?> runBatch(
       Batch batch, Function<Batch, CompletableFuture<?>> operation) {
-    return runBatch(batch, operation, MAX_REFUSAL_COUNT);
-  }
-
-  private static CompletableFuture<Boolean> runBatch(
-      Batch batch, Function<Batch, CompletableFuture<?>> operation, int retryCount) {
-    return operation
-        .apply(batch)
-        .thenApply(_ -> true)
-        .exceptionallyCompose(
-            error ->
-                error.getCause() instanceof DatabaseOverloadedException && retryCount > 0
-                    ? CompletableFuture.completedFuture(true)
-                        .thenComposeAsync(
-                            _ -> runBatch(batch, operation, retryCount - 1), RETRY_EXECUTOR)
-                    : CompletableFuture.failedFuture(error));
+    return BulkRetries.runCall(
+        () -> operation.apply(batch).thenApply(_ -> true),
+        DatabaseOverloadedException.class::isInstance);
   }
 }

@@ -52,6 +52,29 @@ class DocumentsTest {
   }
 
   @Test
+  void resumesAtTheIncompleteSegmentsOfTheSameDatasetOnly() {
+    Dataset dataset = new Dataset(0, 1000, FORMAT);
+    byte[] value =
+        SegmentProgress.createEmpty(dataset)
+            .claimSegment()
+            .claimSegment()
+            .claimSegment()
+            .completeSegment(0)
+            .completeSegment(2)
+            .encodeProgress();
+
+    SegmentProgress first =
+        SegmentProgress.decodeProgress(value, dataset).releaseClaims().claimSegment();
+    assertThat(first.nextIndex() - 1).isEqualTo(1);
+    assertThat(first.claimSegment().nextIndex() - 1).isEqualTo(3);
+    for (Dataset other :
+        List.of(new Dataset(0, 2000, FORMAT), new Dataset(0, 1000, new DocumentFormat(100)))) {
+      assertThat(SegmentProgress.decodeProgress(value, other))
+          .isEqualTo(SegmentProgress.createEmpty(other));
+    }
+  }
+
+  @Test
   void acceptsConcurrentReadOfAnOlderRevision() {
     int minRevisionNumber = checker.getMinRevisionNumber(GROUP);
     checker.addRevision(GROUP, new Revision(1, 7));

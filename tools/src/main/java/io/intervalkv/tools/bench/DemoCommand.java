@@ -63,6 +63,7 @@ public final class DemoCommand implements Callable<Integer> {
             SessionFlags.DEFAULT,
             Fault.KILL_LEADER,
             HistoryCheck.ALL_KEYS,
+            /* areReplicasCompared= */ true,
             ReservationParameters.RANDOM_KEY_COUNT,
             false,
             UpdateMode.READ_FOR_UPDATE,

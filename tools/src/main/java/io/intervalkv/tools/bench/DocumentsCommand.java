@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Option;
             + "'. Exits with 6 after a violation.")
 final class DocumentsCommand implements Callable<Integer> {
   @Mixin WorkloadOptions options;
+  @Mixin MachineOptions machineOptions;
 
   @Option(names = "--keys", paramLabel = "N", description = "Documents. Default: ${DEFAULT-VALUE}.")
   int keyCount = 15_000;
@@ -42,8 +44,15 @@ final class DocumentsCommand implements Callable<Integer> {
 
   @Option(
       names = "--reuse-data",
-      description = "Skip the load if an earlier run has loaded at least --keys such documents.")
+      description =
+          "Skip the load if an earlier run has loaded at least --keys such documents, and resume an interrupted load.")
   boolean isDataReused;
+
+  @Option(
+      names = "--verify-all",
+      negatable = true,
+      description = "Read and check every document after the run. Default: for up to 1 GB.")
+  @Nullable Boolean isFullVerificationRequested;
 
   @Option(
       names = "--rate",
@@ -60,7 +69,8 @@ final class DocumentsCommand implements Callable<Integer> {
   @Option(
       names = "--sessions",
       paramLabel = "N",
-      description = "Client sessions, with one thread each. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Client sessions on this machine, with one thread each. Default: ${DEFAULT-VALUE}.")
   int sessionCount = 4;
 
   @Option(names = "--seed", paramLabel = "N", description = "Workload seed. Default: random.")
@@ -73,18 +83,25 @@ final class DocumentsCommand implements Callable<Integer> {
     DocumentSettings settings =
         new DocumentSettings(
             options.selectCluster(),
+            machineOptions.createSettings(),
             datasetIndex,
             keyCount,
             valueBytes,
             isDataReused,
+            isFullVerificationRequested,
             rate,
             updatePercent,
             sessionCount,
             seed,
             options.warmupSeconds,
             options.seconds);
+    if (!settings.machine().isCoordinator()) {
+      var _ = DocumentBenchmark.runBenchmark(settings, System.err::println);
+      return ExitCode.SUCCESS;
+    }
     reportOptions.checkFiles();
-    DocumentResult result = DocumentBenchmark.runBenchmark(settings, System.err::println);
+    DocumentResult result =
+        DocumentBenchmark.runBenchmark(settings, System.err::println).orElseThrow();
     System.out.print(options.isJson ? result.formatJson() + "\n" : result.formatText());
     reportOptions.writeReport(
         new RunPlot(

@@ -163,6 +163,11 @@ final class ReservationCommand implements Callable<Integer> {
   @Nullable Boolean isHistoryChecked;
 
   @Option(
+      names = "--no-compare-replicas",
+      description = "Skip the comparison of the replicas, which reads all data of the cluster.")
+  boolean isComparisonSkipped;
+
+  @Option(
       names = "--timeline",
       paramLabel = "FILE",
       description = "Write a CSV file with one row per second.")
@@ -247,6 +252,7 @@ final class ReservationCommand implements Callable<Integer> {
         sessions,
         Fault.parseFault(fault),
         selectHistoryCheck(),
+        !isComparisonSkipped,
         keysPerTransaction,
         isDataReused
             || (runIndex > 0 && updateModeOptions.getUpdateMode() != UpdateMode.COUNTER_ADD),
