@@ -44,4 +44,6 @@ node refuse `init`, which can only prevent a second cluster, and the node logs t
 ## A regression of `cluster start`
 
 An independent test found that a directory of `54dd0cf3` whose fourth node had been removed no longer started. `cluster start` asked for the id with the addresses of
-all nodes, and that release had not recorded the removed one. It now asks one running node at a time. The test's script passes; CI has no directory of that kind.
+all nodes, and that release had not recorded the removed one. It now asks one running node at a time. The test's script passes. `LocalClusterTest` recreates that state with one process.
+
+The simulator's membership faults give each node a cluster id with a probability of one half. After the faults, its operator adds the id only where the rule above requires it.

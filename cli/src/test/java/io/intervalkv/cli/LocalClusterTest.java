@@ -1,5 +1,11 @@
 package io.intervalkv.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+
+import java.io.IOException;
+
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +32,24 @@ class LocalClusterTest {
       assertThatThrownBy(cluster::checkNoNodeFailed)
           .isInstanceOf(LocalClusterException.class)
           .hasMessageContaining("exited with code 137");
+    }
+  }
+
+  /** Commit 54dd0cf3 stored neither the cluster id nor the address of a removed node. */
+  @Test
+  void startsWithoutAStoredClusterIdBesideANodeThatTheMapDoesNotList() throws IOException {
+    try (LocalCluster cluster =
+        LocalCluster.startTemporary(
+            LocalClusterSettings.createWithFreePorts(2, 1).withNodeCounts(2, 1).withLoopCount(1))) {
+      String expectedConnectString = cluster.getConnectString();
+      NodeProcess removedNode = cluster.getNodes().getLast();
+      Files.createDirectories(removedNode.getDataDirectory());
+      removedNode.retire();
+      Files.delete(cluster.getDirectory().resolve("cluster.id"));
+
+      cluster.start();
+
+      assertThat(cluster.getConnectString()).contains("cluster-id=").isEqualTo(expectedConnectString);
     }
   }
 }

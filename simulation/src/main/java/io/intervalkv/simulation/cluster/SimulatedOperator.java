@@ -45,10 +45,41 @@ public final class SimulatedOperator {
     return node.isRunning()
         && node.listMaps().isEmpty()
         && node.findMember(map).isEmpty()
-        && cluster.getNodes().stream()
-            .filter(other -> other.isRunning() && other.findMember(map).isPresent())
-            .map(other -> other.getConfig().advertisedAddress())
-            .noneMatch(node.getConfig().cluster().contacts()::contains);
+        && !hasRunningContact(node, map);
+  }
+
+  /**
+   * Restarts with {@code --cluster-id} each empty node that cannot join without it: no contact is a
+   * running member, or one is neither a present nor a former member. All others must join unaided.
+   */
+  private void configureRequiredClusterIds(ClusterMap map) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.getConfig().clusterId() == 0
+          && node.isRunning()
+          && node.listMaps().isEmpty()
+          && (!hasRunningContact(node, map) || hasUnverifiableContact(node, map))) {
+        cluster.getScheduler().getTrace().recordEvent("operator.set_cluster_id", node.getMachine());
+        cluster.setClusterId(node, map.getClusterId());
+        node.kill();
+        node.start();
+      }
+    }
+  }
+
+  private boolean hasRunningContact(SimulatedNode node, ClusterMap map) {
+    return cluster.getNodes().stream()
+        .filter(other -> !other.equals(node) && other.isRunning())
+        .filter(other -> other.findMember(map).isPresent())
+        .map(other -> other.getConfig().advertisedAddress())
+        .anyMatch(node.getConfig().cluster().contacts()::contains);
+  }
+
+  private static boolean hasUnverifiableContact(SimulatedNode node, ClusterMap map) {
+    return node.getConfig().cluster().contacts().stream()
+        .filter(address -> !address.equals(node.getConfig().advertisedAddress()))
+        .anyMatch(
+            address ->
+                map.findNode(address).isEmpty() && !map.getRemovedAddresses().contains(address));
   }
 
   public void restartWithJoin(SimulatedNode node) {
@@ -59,6 +90,14 @@ public final class SimulatedOperator {
     cluster.setClusterSource(node, new ClusterSource.Join(cluster.listAddresses()));
     node.kill();
     node.start();
+  }
+
+  /** Calls {@link #configureRequiredClusterIds} now and after each {@code interval}. */
+  public void configureClusterIdsPeriodically(Duration interval) {
+    cluster.findLatestMap().ifPresent(this::configureRequiredClusterIds);
+    cluster
+        .getScheduler()
+        .schedule(interval.toNanos(), () -> configureClusterIdsPeriodically(interval));
   }
 
   /** From now on, the shards must recover without a confirmation unless a machine does not run. */

@@ -1,5 +1,7 @@
 package io.intervalkv.simulation.fault;
 
+import io.intervalkv.simulation.cluster.SimulatedOperator;
+
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
@@ -26,6 +28,7 @@ import java.util.random.RandomGenerator;
 final class MembershipFaults {
   private static final int MAX_NODE_COUNT = 9;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration OPERATOR_INTERVAL = Duration.ofSeconds(1);
   private static final double FORMATION_FAULT_PROBABILITY = 0.1;
 
   private enum Kind {
@@ -66,9 +69,7 @@ final class MembershipFaults {
           if (!isStopped) {
             if (!hasFormed && cluster.getNodes().stream().allMatch(MembershipFaults::hasVoted)) {
               hasFormed = true;
-              // All contacts of a node may leave. Runs without these faults configure no id.
-              long clusterId = cluster.findClusterId();
-              cluster.getNodes().forEach(node -> cluster.setClusterId(node, clusterId));
+              cluster.getNodes().forEach(node -> cluster.setClusterId(node, drawClusterId()));
             }
             if (hasFormed) {
               injectFault(Draws.drawElement(random, List.of(Kind.values())));
@@ -82,6 +83,16 @@ final class MembershipFaults {
   void stop() {
     isStopped = true;
     stoppedNodes.forEach(SimulatedNode::start);
+    if (hasFormed) {
+      scheduler.schedule(
+          OPERATOR_INTERVAL.toNanos(),
+          () -> new SimulatedOperator(cluster).configureClusterIdsPeriodically(OPERATOR_INTERVAL));
+    }
+  }
+
+  /** Returns the flag {@code --cluster-id} of one node, or 0 for a node that has none. */
+  private long drawClusterId() {
+    return random.nextBoolean() ? cluster.findClusterId() : 0;
   }
 
   private static boolean hasVoted(SimulatedNode node) {
@@ -121,7 +132,7 @@ final class MembershipFaults {
               random.nextBoolean()
                   ? node.getConfig().zone()
                   : "zone" + (cluster.getNodes().size() + 1);
-          cluster.addNode(zone, random.nextInt(1, 3));
+          cluster.addNode(zone, random.nextInt(1, 3), drawClusterId());
         }
       }
       case NODE_DRAIN -> {
