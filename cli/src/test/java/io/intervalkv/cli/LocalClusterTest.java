@@ -1,11 +1,6 @@
 package io.intervalkv.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Files;
-
-import java.io.IOException;
-
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +8,8 @@ import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.localcluster.LocalClusterException;
 import io.intervalkv.localcluster.LocalClusterSettings;
 import io.intervalkv.localcluster.NodeProcess;
+import java.io.IOException;
+import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
 /** In this module because the nodes of a {@link LocalCluster} run its {@code server} command. */
@@ -49,7 +46,9 @@ class LocalClusterTest {
 
       cluster.start();
 
-      assertThat(cluster.getConnectString()).contains("cluster-id=").isEqualTo(expectedConnectString);
+      assertThat(cluster.getConnectString())
+          .contains("cluster-id=")
+          .isEqualTo(expectedConnectString);
     }
   }
 }

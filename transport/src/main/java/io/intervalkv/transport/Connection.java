@@ -12,7 +12,9 @@ import io.intervalkv.transport.diagnostics.Trace;
 public interface Connection {
   /**
    * Encodes {@code frame} at once. All frames of one loop iteration share one socket write. Frames
-   * are queued during the handshake, and discarded once the connection is closed.
+   * are queued during the handshake, and discarded once the connection is closed. The writer has
+   * the negotiated format version; during the handshake, a frame is encoded once for each
+   * candidate.
    */
   void send(Encodable frame);
 

@@ -4,6 +4,7 @@ import io.intervalkv.bench.network.NetworkConditions.Link;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.netty.Sockets;
 import io.intervalkv.transport.netty.WireFormat;
@@ -108,7 +109,9 @@ public final class ClusterProxy implements AutoCloseable {
       context.channel().config().setAutoRead(false);
       BinaryReader reader =
           new BinaryReader(ByteBufUtil.getBytes(input, 0, WireFormat.HANDSHAKE_BYTES));
-      Handshake handshake = Objects.requireNonNull(WireFormat.decodeHandshake(reader)).handshake();
+      Handshake handshake =
+          Objects.requireNonNull(WireFormat.decodeHandshake(reader, FormatRange.SUPPORTED))
+              .handshake();
       connectToNode(context.channel(), Endpoints.getNodeId(handshake.sourceEndpoint()));
     }
 

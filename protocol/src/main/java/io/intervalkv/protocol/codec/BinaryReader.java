@@ -16,6 +16,7 @@ public final class BinaryReader {
   private byte[] buffer;
   private int limit;
   private int position;
+  private int formatVersion = FormatRange.SUPPORTED.minVersion();
 
   public BinaryReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -24,6 +25,23 @@ public final class BinaryReader {
   public BinaryReader(byte[] buffer, int offset, int length) {
     this.buffer = buffer;
     selectRange(offset, length);
+  }
+
+  public BinaryReader(byte[] buffer, int formatVersion) {
+    this(buffer);
+    this.formatVersion = formatVersion;
+  }
+
+  /**
+   * Returns the format of a received frame. Stored data outlives a change of the format, so its
+   * decoders rely on tags instead.
+   */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  public void setFormatVersion(int newVersion) {
+    formatVersion = newVersion;
   }
 
   /** Makes a part of {@code newBuffer} the input. */
@@ -167,7 +185,9 @@ public final class BinaryReader {
 
   /** Returns a reader of the remaining bytes, which has its own position. */
   public BinaryReader duplicate() {
-    return new BinaryReader(buffer, position, limit - position);
+    BinaryReader copy = new BinaryReader(buffer, position, limit - position);
+    copy.formatVersion = formatVersion;
+    return copy;
   }
 
   public void transferRemainingBytes(BinaryWriter target) {

@@ -19,6 +19,7 @@ public final class BinaryWriter {
 
   private byte[] buffer;
   private int size;
+  private int formatVersion = FormatRange.SUPPORTED.minVersion();
 
   public BinaryWriter() {
     this(128);
@@ -26,6 +27,18 @@ public final class BinaryWriter {
 
   public BinaryWriter(int initialCapacity) {
     buffer = new byte[initialCapacity];
+  }
+
+  /**
+   * Returns the format that an encoder must write: that of the connection, the shard or the
+   * cluster. The default is the oldest supported one, so that a rollback can read the output.
+   */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  public void setFormatVersion(int newVersion) {
+    formatVersion = newVersion;
   }
 
   public void writeByte(int value) {

@@ -65,7 +65,8 @@ public record ReplyFrame(
   }
 
   /**
-   * Copies an encoded frame, and raises its {@link #admissionThreshold} to {@code minThreshold}.
+   * Copies an encoded frame into the format of {@code writer}, and raises its {@link
+   * #admissionThreshold} to {@code minThreshold}.
    */
   public static void copyFrame(BinaryReader reader, int minThreshold, BinaryWriter writer) {
     encodeHeader(
@@ -76,7 +77,11 @@ public record ReplyFrame(
         reader.readVarInt(),
         Math.max(reader.readVarInt(), minThreshold),
         reader.readBoolean());
-    reader.transferRemainingBytes(writer);
+    if (reader.getFormatVersion() == writer.getFormatVersion()) {
+      reader.transferRemainingBytes(writer);
+    } else {
+      Reply.decode(reader).encode(writer);
+    }
   }
 
   public static ReplyFrame decode(BinaryReader reader) {

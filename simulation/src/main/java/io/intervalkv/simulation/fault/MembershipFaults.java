@@ -1,7 +1,5 @@
 package io.intervalkv.simulation.fault;
 
-import io.intervalkv.simulation.cluster.SimulatedOperator;
-
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
@@ -12,6 +10,7 @@ import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;

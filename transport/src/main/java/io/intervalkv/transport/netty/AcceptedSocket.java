@@ -51,7 +51,7 @@ final class AcceptedSocket extends MultiplexedSocket {
     }
     loop.addSocket(this);
     attachChannel(accepted);
-    completeHandshake();
+    completeHandshake(version);
   }
 
   @Override

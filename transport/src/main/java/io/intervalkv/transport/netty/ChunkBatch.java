@@ -43,7 +43,7 @@ final class ChunkBatch {
         ChunkFormat.writeHeader(writer, ChunkFormat.Type.DATA, connectionId);
       }
       int frameOffset = writer.getSize();
-      int frameBytes = FrameQueue.encodeFrame(frame, writer);
+      int frameBytes = FrameQueue.encodeFrame(frame, connection.socket.getFormatVersion(), writer);
       if (frameBytes > creditBytes
           || writer.getSize() - chunkOffset - CHUNK_HEADER_BYTES > ChunkFormat.MAX_BODY_BYTES) {
         queueFrame(connection, writer, startOffset, frameOffset);

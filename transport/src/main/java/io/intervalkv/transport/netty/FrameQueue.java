@@ -32,7 +32,8 @@ final class FrameQueue {
   }
 
   /** Writes {@code frame} with its header, and returns the size of both. */
-  static int encodeFrame(Encodable frame, BinaryWriter writer) {
+  static int encodeFrame(Encodable frame, int formatVersion, BinaryWriter writer) {
+    writer.setFormatVersion(formatVersion);
     int headerOffset = writer.getSize();
     writer.writeInt(0);
     frame.encode(writer);
@@ -42,7 +43,7 @@ final class FrameQueue {
     return frameBytes;
   }
 
-  void addFrame(Encodable frame) {
+  void addFrame(Encodable frame, int formatVersion) {
     BinaryWriter tail = buffers.peekLast();
     if (tail == null || tail.getSize() >= FrameDecoder.LARGE_FRAME_BYTES) {
       tail = pool.acquireWriter();
@@ -50,7 +51,7 @@ final class FrameQueue {
     }
     int headerOffset = tail.getSize();
     try {
-      sizeBytes += encodeFrame(frame, tail);
+      sizeBytes += encodeFrame(frame, formatVersion, tail);
     } catch (Throwable error) {
       // The receiver would read the rest of this frame from the next one.
       tail.truncateBytes(headerOffset);

@@ -83,7 +83,8 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
     }
     try {
       WireFormat.Negotiation request =
-          WireFormat.decodeHandshake(new BinaryReader(input, 0, inputBytes));
+          WireFormat.decodeHandshake(
+              new BinaryReader(input, 0, inputBytes), listener.loops().get(0).group.formats);
       if (request != null) {
         moveChannel(request, identifyPeer(tlsHandler));
       }

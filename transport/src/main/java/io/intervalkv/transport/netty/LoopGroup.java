@@ -2,6 +2,7 @@ package io.intervalkv.transport.netty;
 
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +33,9 @@ public final class LoopGroup {
 
   final long minWriteDelayNanos;
 
+  /** The versions that the sockets of this group negotiate. */
+  final FormatRange formats;
+
   /** See {@link WriteScheduler#isActivation}. */
   final LongAdder sessionActivationCount = new LongAdder();
 
@@ -47,6 +51,11 @@ public final class LoopGroup {
   }
 
   LoopGroup(long minWriteDelayNanos) {
+    this(minWriteDelayNanos, FormatRange.SUPPORTED);
+  }
+
+  LoopGroup(long minWriteDelayNanos, FormatRange formats) {
+    this.formats = formats;
     this.minWriteDelayNanos = minWriteDelayNanos;
   }
 

@@ -1,6 +1,7 @@
 package io.intervalkv.transport.netty;
 
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
@@ -44,6 +45,10 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   private @Nullable DuplexChannel channel;
   private volatile long lastInputNanos;
   private boolean isEstablished;
+
+  /** {@link FormatRange#NO_VERSION} while the handshake can still select one of several. */
+  private volatile int formatVersion;
+
   private volatile boolean isClosed;
 
   MultiplexedSocket(
@@ -56,6 +61,11 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
             loop,
             isProxyListener ? SocketOutput.Batching.UNTIL_FLUSHED : selectBatching(handshake));
     this.lastInputNanos = loop.getMonotonicNanos();
+    FormatRange formats = loop.group.formats;
+    this.formatVersion =
+        formats.minVersion() == formats.maxVersion()
+            ? formats.minVersion()
+            : FormatRange.NO_VERSION;
   }
 
   private static SocketOutput.Batching selectBatching(Handshake handshake) {
@@ -140,7 +150,22 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
     attached.closeFuture().addListener(ignored -> loop.removeSocket(this));
   }
 
-  final void completeHandshake() {
+  final int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Holds the lock, so that each connection is either notified or created with the version. */
+  private synchronized void setFormatVersion(int version) {
+    if (formatVersion != version) {
+      formatVersion = version;
+      for (ChunkHandoff.Route route : routesById.values()) {
+        route.connection().loop.execute(route.connection()::sendEarlyFrames);
+      }
+    }
+  }
+
+  final void completeHandshake(int version) {
+    setFormatVersion(version);
     isEstablished = true;
     output.openChannel(getChannel());
     output.writePendingBytes(loop);

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.Connection;
@@ -11,6 +12,8 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.ConnectionRefusedException;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.diagnostics.Trace;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -54,6 +57,10 @@ final class NettyConnection
   /** Null while all frames fit into the {@link ChunkBatch} of {@link #source}. */
   private @Nullable FrameQueue queue;
 
+  /** The frames that wait for the socket's format version; null once it is known. */
+  private @Nullable List<Encodable> earlyFrames;
+
+  private long earlyFrameBytes;
   private @Nullable ConnectionListener listener;
 
   private long progressNanos;
@@ -88,6 +95,8 @@ final class NettyConnection
     this.handshake = handshake;
     this.origin = origin;
     this.acceptor = acceptor;
+    this.earlyFrames =
+        socket.getFormatVersion() == FormatRange.NO_VERSION ? new ArrayList<>() : null;
     this.isServingRequests = acceptor != null && handshake.purpose() == Handshake.Purpose.REQUESTS;
     this.receiveWindowBytes = ChunkFormat.getWindowBytes(handshake.purpose(), acceptor != null);
     this.receiveCreditBytes = receiveWindowBytes;
@@ -111,6 +120,12 @@ final class NettyConnection
     if (isClosed) {
       return;
     }
+    if (earlyFrames != null) {
+      FormatRange.Encodings encodings = loop.group.formats.encodeInAllVersions(frame);
+      earlyFrames.add(encodings);
+      earlyFrameBytes += encodings.getSizeBytes();
+      return;
+    }
     if (queue == null && source.prepareBatch(this)) {
       sendCreditBytes -= source.batch.addFrame(this, connectionId, frame, sendCreditBytes);
       source.recordChunk(/* isUrgentChunk= */ false);
@@ -118,11 +133,19 @@ final class NettyConnection
       if (queue == null) {
         queue = new FrameQueue(loop.bufferPool);
       }
-      queue.addFrame(frame);
+      queue.addFrame(frame, socket.getFormatVersion());
     }
     if (queue != null || hasPendingReply) {
       requestFlush();
     }
+  }
+
+  /** Called once, after the socket's handshake has selected the format version. */
+  void sendEarlyFrames() {
+    List<Encodable> frames = Objects.requireNonNull(earlyFrames);
+    earlyFrames = null;
+    earlyFrameBytes = 0;
+    frames.forEach(this::send);
   }
 
   void startQueue(FrameQueue newQueue) {
@@ -135,7 +158,7 @@ final class NettyConnection
 
   @Override
   public void sendTrace(Trace trace) {
-    if (isClosed) {
+    if (isClosed || earlyFrames != null) {
       return;
     }
     if (queue == null) {
@@ -152,7 +175,7 @@ final class NettyConnection
 
   @Override
   public long getQueuedBytes() {
-    return isClosed ? 0 : getUnflushedBytes() + output.getPipelineBytes();
+    return isClosed ? 0 : earlyFrameBytes + getUnflushedBytes() + output.getPipelineBytes();
   }
 
   @Override
@@ -258,7 +281,7 @@ final class NettyConnection
 
   /** Handles frames without a copy, up to the first incomplete one, and returns their size. */
   private int handleCompleteFrames(byte[] bytes, int offset, int length) {
-    BinaryReader reader = new BinaryReader(bytes);
+    BinaryReader reader = new BinaryReader(bytes, socket.getFormatVersion());
     int handledBytes = 0;
     while (!isClosed && length - handledBytes >= WireFormat.HEADER_BYTES) {
       reader.selectRange(offset + handledBytes, length - handledBytes);
@@ -310,6 +333,7 @@ final class NettyConnection
       }
       releaseLargeFrame();
       if (listener != null) {
+        frame.setFormatVersion(socket.getFormatVersion());
         listener.handleFrame(frame);
       }
     }

@@ -146,7 +146,7 @@ final class OpenedSocket extends MultiplexedSocket {
         .addListener(
             result -> {
               if (result.isSuccess()) {
-                opened.writeAndFlush(WireFormat.encodeHandshake(handshake));
+                opened.writeAndFlush(WireFormat.encodeHandshake(handshake, loop.group.formats));
               } else {
                 failWithReason(Sockets.describeError(result.cause()));
               }
@@ -165,7 +165,7 @@ final class OpenedSocket extends MultiplexedSocket {
       return;
     }
     attachChannel(secured);
-    secured.writeAndFlush(WireFormat.encodeHandshake(handshake));
+    secured.writeAndFlush(WireFormat.encodeHandshake(handshake, loop.group.formats));
   }
 
   @Override
@@ -178,7 +178,7 @@ final class OpenedSocket extends MultiplexedSocket {
       throw new MalformedDataException("unexpected control frame " + type);
     }
     int version = body.readInt();
-    if (version < WireFormat.MIN_VERSION || version > WireFormat.MAX_VERSION) {
+    if (!loop.group.formats.containsVersion(version)) {
       throw new MalformedDataException("unexpected acceptance of protocol version " + version);
     }
     long proxiedClusterId = body.readLong();
@@ -187,7 +187,7 @@ final class OpenedSocket extends MultiplexedSocket {
     }
     cancelHandshakeTimer();
     addressQueries.addSocket(output, address);
-    completeHandshake();
+    completeHandshake(version);
   }
 
   @Override

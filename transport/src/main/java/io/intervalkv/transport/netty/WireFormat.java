@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.Handshake;
 import io.netty.buffer.ByteBuf;
@@ -26,8 +27,6 @@ public final class WireFormat {
   /** "IVKV" in ASCII. */
   static final int MAGIC = 0x49564B56;
 
-  static final int MIN_VERSION = 6;
-  static final int MAX_VERSION = 6;
   public static final int HANDSHAKE_BYTES = 29;
   static final long HANDSHAKE_TIMEOUT_MILLIS = 3_000;
 
@@ -61,11 +60,10 @@ public final class WireFormat {
 
   private WireFormat() {}
 
-  static ByteBuf encodeHandshake(Handshake handshake) {
+  static ByteBuf encodeHandshake(Handshake handshake, FormatRange formats) {
     BinaryWriter writer = new BinaryWriter();
     writer.writeInt(MAGIC);
-    writer.writeInt(MIN_VERSION);
-    writer.writeInt(MAX_VERSION);
+    formats.encode(writer);
     encodeFields(handshake, writer);
     return Unpooled.wrappedBuffer(writer.toByteArray());
   }
@@ -89,7 +87,7 @@ public final class WireFormat {
   }
 
   /** Returns null if the input is a proper prefix of a handshake. */
-  public static @Nullable Negotiation decodeHandshake(BinaryReader reader) {
+  public static @Nullable Negotiation decodeHandshake(BinaryReader reader, FormatRange formats) {
     int inputBytes = reader.getRemainingBytes();
     if (inputBytes >= Integer.BYTES && reader.readInt() != MAGIC) {
       throw new MalformedDataException(
@@ -98,13 +96,12 @@ public final class WireFormat {
     if (inputBytes < PREAMBLE_BYTES) {
       return null;
     }
-    int minVersion = reader.readInt();
-    int maxVersion = reader.readInt();
-    int version = Math.min(maxVersion, MAX_VERSION);
-    if (version < Math.max(minVersion, MIN_VERSION)) {
+    FormatRange offered = FormatRange.decode(reader);
+    int version = formats.negotiateVersion(offered);
+    if (version == FormatRange.NO_VERSION) {
       throw new MalformedDataException(
-          "protocol versions %d to %d are not supported; this node supports %d to %d. Use one release of IntervalKV for all nodes and clients"
-              .formatted(minVersion, maxVersion, MIN_VERSION, MAX_VERSION));
+          "protocol versions %s are not supported; this node supports %s. Only consecutive releases of IntervalKV from 0.3.0 on work together"
+              .formatted(offered, formats));
     }
     if (inputBytes < HANDSHAKE_BYTES) {
       return null;

@@ -2,6 +2,7 @@ package io.intervalkv.transport.proxy;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies frames between a session's connection and a node's. Each ends with the other one, so the
  * node recovers a dead session's transactions at once, and the session repeats its own requests.
+ * Frames are decoded only during an upgrade, while the two connections have different formats.
  */
 final class ForwardedConnection implements ConnectionListener, MemberLocator.AddressHandler {
   private final EventLoop loop;
@@ -33,7 +35,7 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
   private final ProxyLoad load;
 
   /** The frames that arrived before the node's address was known. */
-  private final List<byte[]> earlyFrames = new ArrayList<>();
+  private final List<BinaryReader> earlyFrames = new ArrayList<>();
 
   private @Nullable Connection node;
 
@@ -66,8 +68,8 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
   public void handleAddress(NodeAddress address) {
     if (!isClosed) {
       node = connector.connect(address, handshake, new NodeListener());
-      for (byte[] frame : earlyFrames) {
-        forwardFrame(new BinaryReader(frame)::transferRemainingBytes, node);
+      for (BinaryReader frame : earlyFrames) {
+        forwardFrame(writer -> copyRequest(frame, writer), node);
       }
       earlyFrames.clear();
     }
@@ -83,11 +85,22 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
     phases.addRequest(RequestFrame.peekRequestId(frame));
     load.recordRequest(RequestFrame.peekPriority(frame));
     if (node == null) {
-      earlyFrames.add(frame.readRawBytes(frame.getRemainingBytes()));
+      earlyFrames.add(
+          new BinaryReader(
+              frame.readRawBytes(frame.getRemainingBytes()), frame.getFormatVersion()));
       return;
     }
 
-    forwardFrame(frame::transferRemainingBytes, node);
+    forwardFrame(writer -> copyRequest(frame, writer), node);
+  }
+
+  /** Leaves the position of {@code frame}, because a new connection encodes it more than once. */
+  private static void copyRequest(BinaryReader frame, BinaryWriter writer) {
+    if (frame.getFormatVersion() == writer.getFormatVersion()) {
+      frame.duplicate().transferRemainingBytes(writer);
+    } else {
+      RequestFrame.decode(frame.duplicate()).encode(writer);
+    }
   }
 
   @Override

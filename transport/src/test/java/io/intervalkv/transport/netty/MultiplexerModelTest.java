@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -80,7 +81,7 @@ class MultiplexerModelTest {
     ListenerContext context =
         new ListenerContext(List.of(loop), List.of(acceptor), budget, false, 0);
     new AcceptedSocket(loop, "client", HANDSHAKE, ORIGIN, context)
-        .acceptChannel(serverChannel.asSocketChannel(), WireFormat.MAX_VERSION);
+        .acceptChannel(serverChannel.asSocketChannel(), FormatRange.SUPPORTED.maxVersion());
     clientSocket.attachChannel(clientChannel.asSocketChannel());
     for (int index = 0; index < OPEN_CONNECTION_COUNT; index++) {
       openConnection();
@@ -232,7 +233,7 @@ class MultiplexerModelTest {
     @Override
     void handleControlFrame(WireFormat.ControlType type, BinaryReader body) {
       assertThat(type).isEqualTo(WireFormat.ControlType.ACCEPTED);
-      completeHandshake();
+      completeHandshake(FormatRange.SUPPORTED.maxVersion());
     }
 
     @Override

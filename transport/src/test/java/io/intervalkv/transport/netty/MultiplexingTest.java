@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -218,7 +219,9 @@ class MultiplexingTest {
       try (Socket first = silentNode.accept()) {
         first
             .getOutputStream()
-            .write(ByteBufUtil.getBytes(WireFormat.encodeAcceptance(WireFormat.MAX_VERSION, 0)));
+            .write(
+                ByteBufUtil.getBytes(
+                    WireFormat.encodeAcceptance(FormatRange.SUPPORTED.maxVersion(), 0)));
         assertThat(remaining.frames.poll(2, TimeUnit.SECONDS)).isNull();
         clientLoops.get(0).execute(replaced.connection::close);
         new Client(Handshake.Purpose.REQUESTS, 0, 0, port).sendFrame(new byte[0]);

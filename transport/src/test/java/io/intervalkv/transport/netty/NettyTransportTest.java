@@ -9,6 +9,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.Connection;
@@ -115,7 +116,7 @@ class NettyTransportTest {
                     List.of(), List.of(), new ConnectionBudget(ConnectionLimits.DEFAULT), false, 0);
             AcceptedSocket socket =
                 new AcceptedSocket(clientLoop, "peer", handshake, origin, context);
-            socket.acceptChannel(channel, WireFormat.MAX_VERSION);
+            socket.acceptChannel(channel, FormatRange.SUPPORTED.maxVersion());
             NettyConnection connection =
                 new NettyConnection(
                     socket.getSource(clientLoop),
@@ -248,7 +249,7 @@ class NettyTransportTest {
       socket.getOutputStream().write(createHandshakeBytes(1, 9));
       DataInputStream input = new DataInputStream(socket.getInputStream());
       input.skipNBytes(5);
-      assertThat(input.readInt()).isEqualTo(WireFormat.MAX_VERSION);
+      assertThat(input.readInt()).isEqualTo(FormatRange.SUPPORTED.maxVersion());
     }
   }
 

@@ -2,6 +2,7 @@ package io.intervalkv.transport.netty;
 
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.transport.Handshake;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -31,7 +32,9 @@ final class RawConnection implements AutoCloseable {
 
   /** Returns {@link #ACCEPTED} after opening the connection, or the reason of a refusal. */
   String sendHandshake(Handshake handshake) throws IOException {
-    socket.getOutputStream().write(ByteBufUtil.getBytes(WireFormat.encodeHandshake(handshake)));
+    socket
+        .getOutputStream()
+        .write(ByteBufUtil.getBytes(WireFormat.encodeHandshake(handshake, FormatRange.SUPPORTED)));
     readChunk();
     if (closeReason != null) {
       return closeReason;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.diagnostics.Trace;
@@ -30,7 +31,7 @@ public class WireFormatFuzzTest {
   private static void verifyHandshake(byte[] input) {
     WireFormat.Negotiation negotiation;
     try {
-      negotiation = WireFormat.decodeHandshake(new BinaryReader(input));
+      negotiation = WireFormat.decodeHandshake(new BinaryReader(input), FormatRange.SUPPORTED);
     } catch (MalformedDataException exception) {
       return;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.transport.Handshake;
 import io.netty.buffer.ByteBuf;
@@ -21,7 +22,7 @@ class WireVersionTest {
   void refusesHandshakeOfVersion1() {
     BinaryReader reader = new BinaryReader(VERSION_1_HANDSHAKE, 0, VERSION_1_HANDSHAKE.length);
 
-    assertThatThrownBy(() -> WireFormat.decodeHandshake(reader))
+    assertThatThrownBy(() -> WireFormat.decodeHandshake(reader, FormatRange.SUPPORTED))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("protocol versions 1 to 1 are not supported");
   }
@@ -33,7 +34,7 @@ class WireVersionTest {
         HexFormat.of().parseHex("49564b56" + "%08x".formatted(version).repeat(2) + "00".repeat(17));
     BinaryReader reader = new BinaryReader(handshake, 0, handshake.length);
 
-    assertThatThrownBy(() -> WireFormat.decodeHandshake(reader))
+    assertThatThrownBy(() -> WireFormat.decodeHandshake(reader, FormatRange.SUPPORTED))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("protocol versions %d to %d are not supported", version, version);
   }
@@ -41,7 +42,8 @@ class WireVersionTest {
   @Test
   void sendsVersionRangeThatExcludesEarlierVersions() {
     ByteBuf handshake =
-        WireFormat.encodeHandshake(new Handshake(Handshake.Purpose.REQUESTS, 0, 0, 0));
+        WireFormat.encodeHandshake(
+            new Handshake(Handshake.Purpose.REQUESTS, 0, 0, 0), FormatRange.SUPPORTED);
 
     // A node of version 1 checks the range only after it has received a whole handshake.
     assertThat(handshake.readableBytes()).isGreaterThanOrEqualTo(VERSION_1_HANDSHAKE.length);
