@@ -79,8 +79,31 @@ After a restart of all nodes of a cluster with more than three, shards serve up 
 An independent test paused one machine at a time for 100 ms, with its raw clock stopped, and got stale default snapshots. That violates the assumed drift, but a paused
 virtual machine is an ordinary fault, and the loss is visible: a latest read waits for a follower's acknowledgement, which is sent after the read has arrived.
 Acknowledgements and time queries now carry the sender's lower bound. One that exceeds the receiver's upper bound ends its lease, and marks the reads that were running.
-The bound is not adopted, because the sender's clock may be the wrong one. The cost is 8 bytes and two clock reads per acknowledgement; it was not measured by itself.
-`ClusterTimeTest.keepsSnapshotsFreshAfterARawClockHasLostTime` fails without the check, for a data leader and for the reference.
+The cost is 8 bytes and two clock reads per acknowledgement; it was not measured by itself.
+
+### Votes
+
+That first check counted disproofs of a lease. It left four gaps: votes were not checked, a marked read still bounded a commit that deferred it, unsynchronized followers
+sent 0, and a lease that expired during a read disproved nothing. With one random node of six paused about every 1.4 s, for 40 ms to 1.5 s, 25 of 10,575 later commits had a lower version.
+
+Now a version keeps the `TimeReading` from which it was selected, and is compared with the node's lower bound after its replication round. No lease is involved.
+
+| Option for a vote that fails the check | Verdict |
+|---|---|
+| Mark the reply | Durable votes imply the commit, so neither the client nor a resolver could abort |
+| The follower refuses the entry | One message cannot tell a delay from a loss. That takes the round trip |
+| Log a higher preferred version | It needs a new log command, and `upper` may be too low as well |
+| Log an abort, and release the keys at once like any decision | A waiting read would miss a write that the next leader commits. `holdsTheKeysOfAWithdrawnVoteUntilItsAbortCommits` scripts that |
+| Log an abort, and release the keys when it commits | Chosen. The log format is unchanged |
+
+A retry must pass, so the leader has to adopt the follower's bound. Lower bounds therefore never fall now. The rule that the reference overrides a higher one is deleted: it let a
+reference that had lost time pass its error to any node without a lease. The price is that the cluster time follows one raw clock that runs fast.
+An estimate of an unsynchronized leader gets 1 ms of tolerance, or the drift between two commits would abort the second.
+
+A disproved reference used to let all leases expire, and then stepped by the survey's margin of 250 ms, which the nodes learned at different times. It now takes over from another host's bounds,
+and the other nodes stay synchronized. Reading that code also showed that steering moved the time by 10 µs at once, which could disprove a sample from just before the tick. It now precedes each sample.
+
+RESULTS
 
 Doubt exempted transactions from the check of real-time order without a limit, so permanent doubt would have passed. Each seed now requires that it ends after the faults.
 `verify` has no such limit yet.

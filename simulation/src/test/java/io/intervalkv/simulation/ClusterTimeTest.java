@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -102,6 +103,80 @@ class ClusterTimeTest {
       cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
       waitUntilSynchronized();
     }
+  }
+
+  /** Without the metadata shard, neither the leader nor its followers are synchronized. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void commitsInOrderAfterALeadersRawClockHasLostTime(boolean isReferenceDown, boolean hasRead) {
+    startCluster(0);
+    if (isReferenceDown) {
+      hosts.forEach(SimulatedNode::kill);
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+    }
+    Key key = keys.getLast();
+    for (int round = 0; round < 5; round++) {
+      cluster.getScheduler().advanceTime(Duration.ofMillis(437));
+      commitPut(sessions.getLast(), key);
+      cluster.getScheduler().advanceTime(Duration.ofMillis(7));
+      long version = commitPut(sessions.getFirst(), keys.getFirst());
+      // Only a synchronized leader excludes errors that are smaller than the drift.
+      cluster.getScheduler().advanceTime(Duration.ofMillis(isReferenceDown ? 2 : 0));
+      loseRawTime(findLeader(key));
+      if (hasRead) {
+        // This version bounds a commit that defers the read.
+        Transaction transaction = sessions.getLast().beginTransaction();
+        assertThat(cluster.waitForResult(transaction.getAllVersionedAsync(List.of(key))))
+            .allMatch(row -> row.validThrough() > version);
+      } else {
+        assertThat(commitPut(sessions.getLast(), key)).isGreaterThan(version);
+      }
+    }
+  }
+
+  @Test
+  void staysSynchronizedWhileTheReferencesRawClockLosesTime() {
+    startCluster(0);
+    // A reference without bounds starts a survey. Only a session's queries show a doubt.
+    List<Machine> hostMachines = hosts.stream().map(SimulatedNode::getMachine).toList();
+    cluster.getNetwork().addObserver(frame -> versionQueryCount -= frame.isRequest(Request.GetFreshVersion.class) && hostMachines.contains(frame.source()) ? 1 : 0);
+    for (int round = 0; round < 3; round++) {
+      loseRawTime(cluster.findLeader(ClusterMap.METADATA_SHARD_ID).orElseThrow());
+      runTrials(Duration.ofSeconds(6));
+    }
+
+    assertThat(versionQueryCount).isZero();
+  }
+
+  /** The next leader reports the vote, so no reader may have seen the abort. */
+  @Test
+  void holdsTheKeysOfAWithdrawnVoteUntilItsAbortCommits() {
+    startCluster(0);
+    Key key = keys.getLast().withSort(VALUE);
+    commitPut(sessions.getFirst(), keys.getLast());
+    commitPut(sessions.getLast(), keys.getLast());
+    cluster.getScheduler().advanceTime(Duration.ofMillis(7));
+    SimulatedNode leader = findLeader(key);
+    loseRawTime(leader);
+    FrameRule acknowledgements =
+        cluster.getNetwork().holdFrames(frame -> frame.message() instanceof PeerFrame.RaftFrame && frame.target() == leader.getMachine());
+    Transaction writer = sessions.getLast().beginTransaction();
+    writer.put(key, VALUE);
+    CompletableFuture<CommitResult> commit = writer.commitAsync();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(2));
+    var read = sessions.getFirst().beginTransaction().getAsync(key);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(2));
+    FrameRule entries =
+        cluster.getNetwork().holdFrames(frame -> frame.message() instanceof PeerFrame.RaftFrame && frame.source() == leader.getMachine());
+    acknowledgements.releaseFrames();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(5));
+    assertThat(commit).isNotDone();
+    assertThat(read).isNotDone();
+
+    leader.cutPower();
+    entries.remove();
+    assertThat(cluster.waitForResult(commit)).isInstanceOf(CommitResult.Committed.class);
+    assertThat(cluster.waitForResult(read)).isPresent();
   }
 
   @Test
@@ -298,6 +373,17 @@ class ClusterTimeTest {
     return cluster.getNodes().stream()
         .filter(node -> node.getReplicas().stream().anyMatch(status -> status.shardId() == shardId))
         .toList();
+  }
+
+  /** The monotonic clock is excluded, because it must not go back. */
+  private static void loseRawTime(SimulatedNode node) {
+    node.getMachine().advanceClocks(-30_000);
+    node.getMachine().slewClocks(30_000);
+  }
+
+  private SimulatedNode findLeader(Key key) {
+    int shardId = sessions.getFirst().getClusterMap().findShard(key.getHashPosition()).shardId();
+    return cluster.findLeader(shardId).orElseThrow();
   }
 
   private List<Machine> listReplicaMachines(Key key) {

@@ -1,5 +1,6 @@
 package io.intervalkv.server.node;
 
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -230,7 +231,7 @@ final class LoopRuntime
     // First, so that no vote or acknowledgement counts before its position is remembered.
     restartCheck.handleFrame(sender, frame);
     if (frame instanceof PeerFrame.RaftFrame raftFrame && raftFrame.earliestMicros() > 0) {
-      node.clock.verifyUpperBound(raftFrame.earliestMicros());
+      node.clock.observeLowerBound(raftFrame.earliestMicros());
     }
     if (frame instanceof PeerFrame.RaftFrame raftFrame
         && raftFrame.message() instanceof RaftMessage.AppendRequest) {
@@ -322,17 +323,17 @@ final class LoopRuntime
 
   @Override
   public long getClusterMicros() {
-    return clockSampler.getVersionMicros();
+    return clockSampler.readTime().versionMicros();
   }
 
   @Override
-  public long getLatestClusterMicros() {
-    return clockSampler.getLatestMicros();
+  public TimeReading readClusterTime() {
+    return clockSampler.readTime();
   }
 
   @Override
-  public long getTimeDisproofCount() {
-    return node.clock.getDisproofCount();
+  public boolean isTimeDisproved(TimeReading reading) {
+    return node.clock.isDisproved(reading);
   }
 
   @Override

@@ -34,7 +34,7 @@ public final class RaftTransport {
     if (witness.canSendPositions) {
       witness.lastSentPosition = getPublicPosition();
       long earliestMicros =
-          message instanceof RaftMessage.AppendResponse ? clock.getSynchronizedEarliestMicros() : 0;
+          message instanceof RaftMessage.AppendResponse ? clock.getEarliestMicros() : 0;
       witness.peer.sendFrame(
           new PeerFrame.RaftFrame(shardId, witness.lastSentPosition, earliestMicros, message));
     }

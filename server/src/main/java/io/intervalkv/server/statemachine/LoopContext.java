@@ -1,5 +1,6 @@
 package io.intervalkv.server.statemachine;
 
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -24,14 +25,14 @@ public interface LoopContext {
    */
   long getClusterMicros();
 
-  /** Returns an upper bound of the cluster time, or 0 if the node is not synchronized. */
-  default long getLatestClusterMicros() {
-    return getClusterMicros();
+  /** Returns {@link #getClusterMicros} in a form that {@link #isTimeDisproved} can check later. */
+  default TimeReading readClusterTime() {
+    return new TimeReading(getClusterMicros(), 0, /* isSynchronized= */ true);
   }
 
-  /** Changes whenever a result of {@link #getLatestClusterMicros} may have been too low. */
-  default long getTimeDisproofCount() {
-    return 0;
+  /** Returns whether another node's lower bound has shown that {@code reading} was too low. */
+  default boolean isTimeDisproved(TimeReading reading) {
+    return false;
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.intervalkv.server.time;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's view of the {@link ClusterClock}, which reads each bound at most once per task, timer
@@ -13,9 +14,7 @@ public final class ClockSampler {
   private final EventLoop loop;
   private final ClusterClock clock;
   private long eventNanos;
-  private long versionMicros = UNKNOWN;
-  private long latestMicros = UNKNOWN;
-  private long latestDisproofCount;
+  private @Nullable TimeReading reading;
   private long serverMicros = UNKNOWN;
 
   public ClockSampler(EventLoop loop, ClusterClock clock) {
@@ -23,24 +22,13 @@ public final class ClockSampler {
     this.clock = clock;
   }
 
-  /** See {@link ClusterClock#getVersionMicros}. */
-  public long getVersionMicros() {
+  /** See {@link ClusterClock#readTime}. A disproved reading is replaced within its event. */
+  public TimeReading readTime() {
     discardSamplesIfOld();
-    if (versionMicros == UNKNOWN) {
-      versionMicros = clock.getVersionMicros();
+    if (reading == null || clock.isDisproved(reading)) {
+      reading = clock.readTime();
     }
-    return versionMicros;
-  }
-
-  /** See {@link ClusterClock#getLatestMicros}. */
-  public long getLatestMicros() {
-    discardSamplesIfOld();
-    if (latestMicros == UNKNOWN || latestDisproofCount != clock.getDisproofCount()) {
-      // The count comes first, so that it never includes a disproof of this bound.
-      latestDisproofCount = clock.getDisproofCount();
-      latestMicros = clock.getLatestMicros();
-    }
-    return latestMicros;
+    return reading;
   }
 
   /** Returns the lower bound if the clock is usable, and otherwise the negated wall clock. */
@@ -68,8 +56,7 @@ public final class ClockSampler {
   }
 
   private void discardSamples() {
-    versionMicros = UNKNOWN;
-    latestMicros = UNKNOWN;
+    reading = null;
     serverMicros = UNKNOWN;
   }
 }

@@ -2,7 +2,6 @@ package io.intervalkv.server.time;
 
 import io.intervalkv.protocol.Limits;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,6 +14,10 @@ import java.util.function.LongSupplier;
  *
  * <p>Each sample is widened by its whole round trip, so the bounds hold for any delay in either
  * direction. They assume only that the raw clock's drift is bounded, and do not use the wall clock.
+ *
+ * <p>A raw clock that stops during the pause of a virtual machine breaks that assumption. Every node
+ * therefore adopts each higher lower bound that a peer sends. One that passes the upper bound ends
+ * the lease, and {@linkplain #isDisproved disproves} the readings that were too low.
  */
 public final class ClusterClock {
   /** The longest lease. A failover of the metadata shard takes much less. */
@@ -27,6 +30,10 @@ public final class ClusterClock {
   private static final long MIN_GRANT_GAP_MICROS = Limits.MAX_TIME_UNCERTAINTY_MICROS;
 
   private static final long CHECKPOINT_INTERVAL_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+
+  /** Two lower bounds drift apart by this much between two logged times of an idle shard. */
+  private static final long ESTIMATE_TOLERANCE_MICROS = TimeUnit.MILLISECONDS.toMicros(1);
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /**
@@ -75,8 +82,6 @@ public final class ClusterClock {
   /** The raw time at the end of the last long pause. */
   private volatile long resumeMicros = Long.MIN_VALUE;
 
-  private final AtomicLong disproofCount = new AtomicLong();
-
   private long epoch;
 
   /**
@@ -104,11 +109,28 @@ public final class ClusterClock {
    * Returns the positive time from which a leader selects versions. Without synchronization it is
    * an estimate that stays close to the lower bound, so that acknowledgements need no reference.
    */
-  public long getVersionMicros() {
-    long latestMicros = getLatestMicros();
-    return latestMicros > 0
-        ? Math.max(latestMicros, loggedMicros)
-        : Math.max(1, getEarliestMicros() + lastUncertaintyMicros);
+  public TimeReading readTime() {
+    long nowMicros = getRawMicros();
+    Interval current = interval;
+    boolean isSynchronized = current.isSynchronized(nowMicros);
+    long versionMicros =
+        isSynchronized
+            ? Math.max(loggedMicros, current.upper().extendAsUpper(nowMicros))
+            : Math.max(loggedMicros, current.lower().extendAsLower(nowMicros))
+                + lastUncertaintyMicros;
+    return new TimeReading(Math.max(1, versionMicros), nowMicros, isSynchronized);
+  }
+
+  /**
+   * Returns whether the lower bound shows that the cluster time had passed {@code reading} when it
+   * was taken. The result does not depend on the lease, which may have ended since.
+   */
+  public boolean isDisproved(TimeReading reading) {
+    TimeBound lower = interval.lower();
+    long toleranceMicros = reading.isSynchronized() ? 0 : ESTIMATE_TOLERANCE_MICROS;
+    return lower.micros()
+        > new TimeBound(reading.versionMicros() + toleranceMicros, reading.rawMicros())
+            .extendAsUpper(lower.rawMicros());
   }
 
   /** Returns the positive distance between the bounds, or 0 if this node is not synchronized. */
@@ -161,45 +183,13 @@ public final class ClusterClock {
     }
   }
 
-  /** Returns the lower bound for {@link #verifyUpperBound}, or 0 without synchronization. */
-  public long getSynchronizedEarliestMicros() {
-    long nowMicros = getRawMicros();
-    Interval current = interval;
-    return current.isSynchronized(nowMicros) ? current.lower().extendAsLower(nowMicros) : 0;
-  }
-
-  /**
-   * Ends the lease if a peer's lower bound is above the upper bound, as after the pause of a
-   * virtual machine whose raw clock has stopped. The peer's clock may be the wrong one, so its
-   * bound is not adopted.
-   */
-  public void verifyUpperBound(long peerEarliestMicros) {
-    if (isUpperBoundBelow(peerEarliestMicros)) {
+  /** Raises the lower bound to that of another node, which may be 0. */
+  public void observeLowerBound(long micros) {
+    // Most bounds are outdated by their message's delay, and need no lock.
+    if (micros > getEarliestMicros()) {
       synchronized (this) {
-        if (isUpperBoundBelow(peerEarliestMicros)) {
-          interval = Interval.createUnbounded(interval.lower());
-          disproofCount.incrementAndGet();
-        }
+        raiseLowerBound(micros, getRawMicros());
       }
-    }
-  }
-
-  private boolean isUpperBoundBelow(long micros) {
-    Interval current = interval;
-    long nowMicros = getRawMicros();
-    return current.isLeased(nowMicros) && current.upper().extendAsUpper(nowMicros) < micros;
-  }
-
-  /** Counts the leased upper bounds that have proved too low. */
-  public long getDisproofCount() {
-    return disproofCount.get();
-  }
-
-  /** Adopts the lower bound from another node's query, unless this node has a lease. */
-  synchronized void observeLowerBound(long micros) {
-    long nowMicros = getRawMicros();
-    if (!interval.isLeased(nowMicros)) {
-      raiseLowerBound(micros, nowMicros);
     }
   }
 
@@ -213,22 +203,15 @@ public final class ClusterClock {
     TimeBound upper = new TimeBound(sample.latestMicros() + 1, queryMicros);
     long leaseEndMicros =
         queryMicros + sample.leaseMicros() - sample.leaseMicros() / TimeBound.DRIFT_DIVISOR;
-    if (nowMicros >= leaseEndMicros) {
-      if (!interval.isLeased(nowMicros)) {
-        raiseLowerBound(sample.earliestMicros(), nowMicros);
-      }
-    } else if (upper.extendAsUpper(nowMicros) < interval.lower().extendAsLower(nowMicros)) {
-      // This raw clock has run too fast, or a new reference has started below this lower bound.
-      // The reference decides, but a logged time stays, and makes the reference step forward.
-      if (loggedMicros <= upper.extendAsUpper(nowMicros)) {
-        interval = Interval.createUnbounded(new TimeBound(loggedMicros, nowMicros));
-        raiseLowerBound(sample.earliestMicros(), nowMicros);
-      } else {
+    raiseLowerBound(sample.earliestMicros(), nowMicros);
+    if (nowMicros < leaseEndMicros) {
+      if (upper.extendAsUpper(nowMicros) < interval.lower().extendAsLower(nowMicros)) {
+        // One of two raw clocks is wrong, or a logged time is ahead. Queries carry this lower bound
+        // to the reference, which then steps forward.
         interval = Interval.createUnbounded(interval.lower());
+      } else {
+        adoptLease(sample, upper, leaseEndMicros, nowMicros);
       }
-    } else {
-      raiseLowerBound(sample.earliestMicros(), nowMicros);
-      adoptLease(sample, upper, leaseEndMicros, nowMicros);
     }
     isCurrent |= sample.isCurrent();
   }
@@ -260,9 +243,6 @@ public final class ClusterClock {
   private void raiseLowerBound(long micros, long nowMicros) {
     if (micros > interval.lower().extendAsLower(nowMicros)) {
       TimeBound lower = new TimeBound(micros, nowMicros);
-      if (isUpperBoundBelow(micros)) {
-        disproofCount.incrementAndGet();
-      }
       interval =
           micros > interval.upper().extendAsUpper(nowMicros)
               ? Interval.createUnbounded(lower)
@@ -291,10 +271,6 @@ public final class ClusterClock {
 
   long getResumeMicros() {
     return resumeMicros;
-  }
-
-  long getLoggedMicros() {
-    return loggedMicros;
   }
 
   /** Returns the raw clock. A running node calls this several times per lease. */

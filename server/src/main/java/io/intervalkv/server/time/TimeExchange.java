@@ -223,9 +223,6 @@ public final class TimeExchange {
     public void handleFrame(BinaryReader reader) {
       TimeFrame query = TimeFrame.decode(reader);
       queryArrivalMicros = clock.getRawMicros();
-      if (query.sample().leaseMicros() > 0) {
-        clock.verifyUpperBound(query.sample().earliestMicros());
-      }
       clock.observeLowerBound(query.sample().earliestMicros());
       connection.send(createFrame(query.queryMicros()));
     }

@@ -60,14 +60,27 @@ public final class TimeReference {
 
     long leaseEndMicros = Long.MIN_VALUE;
 
-    /** The {@link ClusterClock#getDisproofCount} at the last published sample, or -1. */
-    long disproofCount = -1;
+    /** The offset at which the cluster time equals the median wall clock. */
+    long targetOffsetMicros;
 
-    Epoch(long id, long offsetMicros, long inheritedUncertaintyMicros, long inheritedExpiryMicros) {
+    /** The raw time of the last call of {@link #advanceTime}. */
+    long steerMicros;
+
+    Epoch(long id, long offsetMicros, long inheritedUncertaintyMicros, long inheritedExpiryMicros, long nowMicros) {
+ this.targetOffsetMicros = offsetMicros;
+ this.steerMicros = nowMicros;
       this.id = id;
       this.offsetMicros = offsetMicros;
       this.inheritedUncertaintyMicros = inheritedUncertaintyMicros;
       this.inheritedExpiryMicros = inheritedExpiryMicros;
+    }
+
+    /** Returns the cluster time. Steering precedes each sample, so no two samples show a jump. */
+    long advanceTime(long nowMicros) {
+      long maxChangeMicros = (nowMicros - steerMicros) / STEERING_DIVISOR;
+      steerMicros = nowMicros;
+      offsetMicros += Math.clamp(targetOffsetMicros - offsetMicros, -maxChangeMicros, maxChangeMicros);
+      return nowMicros + offsetMicros;
     }
   }
 
@@ -135,7 +148,7 @@ public final class TimeReference {
     List<HostReports.Report> hostReports =
         reports.listRecentReports(log.getClusterMap(), nowMicros);
     if (epoch != null) {
-      followWallClocks(epoch, hostReports, elapsedMicros, nowMicros);
+      followWallClocks(epoch, hostReports, nowMicros);
     }
     if (epoch == null && pendingGrant == null) {
       epoch = tryStartEpoch(hostReports, nowMicros);
@@ -152,19 +165,16 @@ public final class TimeReference {
   }
 
   private void followWallClocks(
-      Epoch current, List<HostReports.Report> hostReports, long elapsedMicros, long nowMicros) {
+      Epoch current, List<HostReports.Report> hostReports, long nowMicros) {
     long clusterMicros = nowMicros + current.offsetMicros;
     if (hasMajority(hostReports)) {
       wallOffsetMicros = computeMedianWallClock(hostReports, nowMicros) - clusterMicros;
-      long maxChangeMicros = elapsedMicros / STEERING_DIVISOR;
-      current.offsetMicros += Math.clamp(wallOffsetMicros, -maxChangeMicros, maxChangeMicros);
+      current.targetOffsetMicros = current.offsetMicros + wallOffsetMicros;
     }
     if (wallOffsetMicros <= MAX_LAG_MICROS || !hasMajority(hostReports)) {
       noLagMicros = nowMicros;
     }
-    // The logged time is read before the raw clock, so only a real lead compares as one.
-    if (nowMicros - noLagMicros > STEP_DELAY_MICROS
-        || clock.getLoggedMicros() > clock.getRawMicros() + current.offsetMicros) {
+    if (nowMicros - noLagMicros > STEP_DELAY_MICROS) {
       isStepPending = true;
       epoch = null;
     }
@@ -221,7 +231,8 @@ public final class TimeReference {
         loop.getRandom().nextLong(1, Long.MAX_VALUE),
         offsetMicros,
         uncertaintyMicros,
-        inheritedExpiryMicros);
+        inheritedExpiryMicros,
+ clock.getRawMicros());
   }
 
   /** Returns whether each node of the cluster has lost its lease, so that none must expire. */
@@ -250,16 +261,20 @@ public final class TimeReference {
 
   private void publishSample() {
     long nowMicros = clock.getRawMicros();
-    if (epoch == null || nowMicros >= epoch.leaseEndMicros) {
+    if (epoch == null) {
       return;
     }
-    if (epoch.disproofCount >= 0 && epoch.disproofCount != clock.getDisproofCount()) {
-      // Another node's lower bound has passed this time, so the raw clock may have stopped.
-      isStepPending = true;
+    long clusterMicros = epoch.advanceTime(nowMicros);
+    // The addend covers the truncation of raw times to microseconds.
+    if (clock.isDisproved(new TimeReading(clusterMicros + 1, nowMicros, /* isSynchronized= */ true))) {
+      // This raw clock may have stopped. The time then continues within the bounds of another host,
+      // as after a failover. If no host has a lease above the lower bound, it steps forward.
       epoch = null;
       return;
     }
-    long clusterMicros = nowMicros + epoch.offsetMicros;
+    if (nowMicros >= epoch.leaseEndMicros) {
+      return;
+    }
     long uncertaintyMicros =
         nowMicros < epoch.inheritedExpiryMicros ? epoch.inheritedUncertaintyMicros : 0;
     clock.addSample(
@@ -271,8 +286,5 @@ public final class TimeReference {
             wallOffsetMicros,
             /* isCurrent= */ true),
         nowMicros);
-    if (epoch.disproofCount < 0) {
-      epoch.disproofCount = clock.getDisproofCount();
-    }
   }
 }

@@ -16,6 +16,7 @@ class ClusterClockTest {
 
   private long elapsedMicros;
   private long rawOffsetMicros;
+  private long stepMicros;
   private int driftPpm;
   private final ClusterClock clock =
       new ClusterClock(
@@ -48,7 +49,7 @@ class ClusterClockTest {
     exchangeSample(Limits.MAX_TIME_UNCERTAINTY_MICROS, 100);
 
     assertThat(clock.getLatestMicros()).isZero();
-    assertThat(clock.getVersionMicros()).isEqualTo(clock.getEarliestMicros());
+    assertThat(clock.readTime().versionMicros()).isEqualTo(clock.getEarliestMicros());
   }
 
   @Test
@@ -62,7 +63,7 @@ class ClusterClockTest {
     advanceTime(HOUR_MICROS);
     assertThat(clock.isUsable()).isTrue();
     assertThat(clock.getEarliestMicros()).isBetween(getTrueMicros() - 2_000_000, getTrueMicros());
-    assertThat(clock.getVersionMicros() - clock.getEarliestMicros()).isBetween(200L, 210L);
+    assertThat(clock.readTime().versionMicros() - clock.getEarliestMicros()).isBetween(200L, 210L);
   }
 
   @Test
@@ -89,14 +90,38 @@ class ClusterClockTest {
   }
 
   @Test
-  void returnsToTheReferenceAfterItsRawClockHasRunFast() {
+  void isNotSynchronizedUntilTheReferenceHasPassedALowerBoundThatRanFast() {
     exchangeSample(100, 100);
     rawOffsetMicros += 500_000;
     exchangeSample(100, 100);
+    exchangeSample(100, 100);
     assertThat(clock.getLatestMicros()).isZero();
 
+    stepMicros = 500_000;
     exchangeSample(100, 100);
     assertThat(getTrueMicros()).isBetween(clock.getEarliestMicros(), clock.getLatestMicros());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5_000_000})
+  void disprovesAReadingAfterALossOfTimeAlsoIfTheLeaseHasEnded(long delayMicros) {
+    exchangeSample(100, 100);
+    TimeReading validReading = clock.readTime();
+    advanceTime(delayMicros / 2);
+    clock.observeLowerBound(getTrueMicros());
+    assertThat(clock.isDisproved(validReading)).isFalse();
+
+    rawOffsetMicros -= 30_000;
+    elapsedMicros += 30_000;
+    TimeReading lowReading = clock.readTime();
+    assertThat(lowReading.isSynchronized()).isTrue();
+    advanceTime(delayMicros / 2);
+    clock.observeLowerBound(getTrueMicros());
+
+    assertThat(clock.isDisproved(lowReading)).isTrue();
+    assertThat(clock.getLatestMicros()).isZero();
+    assertThat(clock.readTime().versionMicros()).isGreaterThanOrEqualTo(getTrueMicros());
+    assertThat(clock.isDisproved(clock.readTime())).isFalse();
   }
 
   @Test
@@ -107,7 +132,7 @@ class ClusterClockTest {
     exchangeSample(100, 100);
 
     assertThat(clock.getLatestMicros()).isZero();
-    assertThat(clock.getVersionMicros()).isGreaterThanOrEqualTo(loggedMicros);
+    assertThat(clock.readTime().versionMicros()).isGreaterThanOrEqualTo(loggedMicros);
   }
 
   @Test
@@ -124,7 +149,7 @@ class ClusterClockTest {
   }
 
   private long getTrueMicros() {
-    return ORIGIN_MICROS + elapsedMicros;
+    return ORIGIN_MICROS + elapsedMicros + stepMicros;
   }
 
   /** Reads the raw clock meanwhile, as a running node does. */

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.concurrency;
 
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
@@ -37,6 +38,10 @@ public final class ShardAttempt extends KeyHolder {
   /** The written and added keys of the vote; null until a scan needs them. */
   private Key @Nullable [] sortedModifiedKeys;
 
+  /** The time from which this leader has selected the vote, until it is verified. */
+  private @Nullable TimeReading unverifiedReading;
+
+  private boolean isWithdrawn;
   private @Nullable Decision decision;
   private CommandLog.@Nullable Batch batch;
 
@@ -56,6 +61,27 @@ public final class ShardAttempt extends KeyHolder {
     sortedModifiedKeys = null;
     heldStates = NO_STATES;
     decision = newDecision;
+  }
+
+  void setUnverifiedReading(TimeReading reading) {
+    unverifiedReading = reading;
+  }
+
+  /** Returns the time of a new vote to the first caller, which must verify it, and then null. */
+  public @Nullable TimeReading pollUnverifiedReading() {
+    TimeReading reading = unverifiedReading;
+    unverifiedReading = null;
+    return reading;
+  }
+
+  void setWithdrawn(CommandLog.Batch abortBatch) {
+    isWithdrawn = true;
+    batch = abortBatch;
+  }
+
+  /** Returns whether the leader has logged an abort instead of reporting its vote. */
+  public boolean isWithdrawn() {
+    return isWithdrawn;
   }
 
   private void transitionTo(Status target, CommandLog.Batch transitionBatch) {

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.concurrency;
 
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
@@ -102,10 +103,11 @@ public final class VoteLedger {
   /**
    * Logs the vote of a validating attempt, and takes its holds.
    *
+   * @param reading was taken before {@code vote} was created
    * @param isStaged whether the log already holds the keys and values of the request as fragments
    */
   public void logVote(
-      ShardAttempt attempt, Validation validation, Vote vote, long mapEpoch, boolean isStaged) {
+      ShardAttempt attempt, Validation validation, Vote vote, TimeReading reading, long mapEpoch, boolean isStaged) {
     bounds.checkVote(attempt.getId(), vote);
     Accept accept = createAccept(validation.getRequest(), validation.states, vote, mapEpoch);
     ShardCommand command =
@@ -114,6 +116,7 @@ public final class VoteLedger {
                 accept, validation.getRequest().accesses().stream().map(KeyAccess::key).toList())
             : accept;
     acquireHolds(attempt, accept, log.appendCommand(command));
+    attempt.setUnverifiedReading(reading);
   }
 
   private Accept createAccept(
@@ -171,8 +174,6 @@ public final class VoteLedger {
    * durable votes already imply the decision, and later votes follow it in the log.
    */
   public void logDecision(ShardAttempt attempt, Decision decision, boolean isFromResolver) {
-    Accept accept = attempt.getAccept();
-    KeyState[] heldStates = attempt.getHeldStates();
     long version =
         decision instanceof Committed committed ? committed.version() : ShardState.ABORTED;
     if (decision instanceof Committed && !attempt.getVote().contains(version)) {
@@ -180,8 +181,33 @@ public final class VoteLedger {
     }
     CommandLog.Batch batch =
         log.appendCommand(new ShardCommand.Finish(attempt.getId(), version, isFromResolver));
+    finishAttempt(attempt, decision, batch);
+  }
+
+  /**
+   * Aborts an attempt whose committed vote has not been reported. No vote implies this decision,
+   * and a later leader without it would report the vote. So the holds end, and {@code callback}
+   * runs, only once the abort has committed.
+   */
+  public void logWithdrawal(ShardAttempt attempt, Runnable callback) {
+    CommandLog.Batch batch =
+        log.appendCommand(
+            new ShardCommand.Finish(
+                attempt.getId(), ShardState.ABORTED, /* isFromResolver= */ false));
+    attempt.setWithdrawn(batch);
+    batch.runAfterApplied(
+        () -> {
+          // The attempt table expects the batches of decisions in log order.
+          finishAttempt(attempt, Aborted.UNSPECIFIED, log.getLastBatch());
+          callback.run();
+        });
+  }
+
+  private void finishAttempt(ShardAttempt attempt, Decision decision, CommandLog.Batch batch) {
+    Accept accept = attempt.getAccept();
+    KeyState[] heldStates = attempt.getHeldStates();
     attempts.markDecided(attempt, decision, batch);
-    if (version != ShardState.ABORTED) {
+    if (decision instanceof Committed(long version)) {
       installEffects(accept, heldStates, version, batch);
     }
     releaseHolds(attempt, accept, heldStates);

@@ -95,7 +95,7 @@ final class CommitService {
       if (attempt.isValidating()) {
         prepares.addResponder(attempt, responder);
       } else {
-        PrepareService.sendState(attempt, responder);
+        prepares.sendState(attempt, responder);
       }
     }
 
@@ -129,7 +129,7 @@ final class CommitService {
         loopContext.countEvent("recovery_rejections");
         prepares.abortValidation(attempt, ABORTED_BY_RECOVERY, /* isFromResolver= */ true);
       }
-      PrepareService.sendState(attempt, responder);
+      prepares.sendState(attempt, responder);
     }
 
     @Override
@@ -137,7 +137,7 @@ final class CommitService {
       loopContext.countEvent("recovery_rejections");
       ShardAttempt attempt = attempts.addAttempt(id, id.creationMicros(), TransactionTag.NONE);
       decisions.logRejection(attempt, ABORTED_BY_RECOVERY, /* isFromResolver= */ true);
-      PrepareService.sendState(attempt, responder);
+      prepares.sendState(attempt, responder);
     }
 
     @Override
@@ -163,7 +163,7 @@ final class CommitService {
           new KeyHolder.DecisionWaiter() {
             @Override
             public void handleDecision(Decision decision) {
-              PrepareService.sendState(attempt, responder);
+              prepares.sendState(attempt, responder);
             }
 
             @Override

@@ -1,5 +1,7 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
@@ -12,11 +14,13 @@ import io.intervalkv.server.shard.concurrency.VoteLedger;
  * it.
  */
 final class DecisionRecorder {
+  private final LoopContext loopContext;
   private final VoteLedger ledger;
   private final EffectiveRoundTrip roundTrip;
   private final LeaderDiagnostics diagnostics;
 
-  DecisionRecorder(VoteLedger ledger, EffectiveRoundTrip roundTrip, LeaderDiagnostics diagnostics) {
+  DecisionRecorder(LoopContext loopContext, VoteLedger ledger, EffectiveRoundTrip roundTrip, LeaderDiagnostics diagnostics) {
+ this.loopContext = loopContext;
     this.ledger = ledger;
     this.roundTrip = roundTrip;
     this.diagnostics = diagnostics;
@@ -27,7 +31,26 @@ final class DecisionRecorder {
     ledger.logRejection(attempt, rejection, isFromResolver);
   }
 
+  /**
+   * Returns whether the vote of {@code attempt}, whose entry has committed, may be reported. The
+   * acknowledgements of that entry have carried the followers' time. If that disproves the time of
+   * the vote, the attempt could commit below an acknowledged one, so the first call withdraws it.
+   */
+  boolean verifyVote(ShardAttempt attempt) {
+    TimeReading reading = attempt.pollUnverifiedReading();
+    if (reading != null && attempt.isVoted() && loopContext.isTimeDisproved(reading)) {
+      loopContext.countEvent("withdrawn_votes");
+      diagnostics.recordDecision(attempt, false, diagnostics.getVoteAgeMicros(attempt));
+      ledger.logWithdrawal(attempt, () -> attempt.notifyWaiters(Aborted.UNSPECIFIED));
+    }
+    return !attempt.isWithdrawn();
+  }
+
+  /** Has no effect on a withdrawn attempt, whose abort is already in the log. */
   void logDecision(ShardAttempt attempt, Decision decision, boolean isFromResolver) {
+    if (attempt.isWithdrawn()) {
+      return;
+    }
     long voteAgeMicros = diagnostics.getVoteAgeMicros(attempt);
     roundTrip.recordUndecidedMicros(voteAgeMicros);
     diagnostics.recordDecision(attempt, decision instanceof Committed, voteAgeMicros);

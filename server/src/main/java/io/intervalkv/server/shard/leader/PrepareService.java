@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.ParticipantState.Aborted;
@@ -98,8 +99,8 @@ final class PrepareService {
    * Sends the present vote or decision once its entry is committed. Before that, a change of leader
    * could lose it, and the next leader could answer differently.
    */
-  static void sendState(ShardAttempt attempt, Responder responder) {
-    attempt.getBatch().runAfterApplied(new PendingStateReply(attempt.getState(), responder));
+  void sendState(ShardAttempt attempt, Responder responder) {
+    attempt.getBatch().runAfterApplied(new PendingStateReply(decisions, attempt, attempt.getState(), responder));
   }
 
   /** Validates the first request of the new {@code attempt}. */
@@ -266,10 +267,12 @@ final class PrepareService {
       } else if (reason != null) {
         joinQueue(reason);
       } else {
+        TimeReading reading = loopContext.readClusterTime();
         ledger.logVote(
             attempt,
             this,
             pass.createVote(),
+ reading,
             responder.getMapEpoch(),
             /* isStaged= */ staging != null);
         recovery.watchVote(attempt, getRequest());

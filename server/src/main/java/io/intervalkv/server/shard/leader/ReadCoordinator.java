@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -42,14 +43,14 @@ final class ReadCoordinator {
         : atVersion;
   }
 
-  /** See {@link LoopContext#getLatestClusterMicros}. */
-  long getLatestMicros() {
-    return loopContext.getLatestClusterMicros();
+  /** See {@link LoopContext#readClusterTime}. */
+  TimeReading readClusterTime() {
+    return loopContext.readClusterTime();
   }
 
-  /** See {@link LoopContext#getTimeDisproofCount}. */
-  long getTimeDisproofCount() {
-    return loopContext.getTimeDisproofCount();
+  /** See {@link LoopContext#isTimeDisproved}. */
+  boolean isTimeDisproved(TimeReading reading) {
+    return loopContext.isTimeDisproved(reading);
   }
 
   /** Returns whether a committed entry binds all later leaders to a promise of {@code version}. */

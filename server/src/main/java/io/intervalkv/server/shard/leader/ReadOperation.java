@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
@@ -24,8 +25,8 @@ abstract class ReadOperation implements Runnable {
   /** Whether the result must include every commit that was acknowledged before the request. */
   final boolean isLatest;
 
-  private final boolean hasUpperBound;
-  private final long timeDisproofCount;
+  /** The time from which a latest read has selected its version; otherwise null. */
+  private @Nullable TimeReading reading;
 
   private long version;
   private boolean isFirstRound = true;
@@ -40,11 +41,8 @@ abstract class ReadOperation implements Runnable {
     this.coordinator = coordinator;
     this.responder = responder;
     this.isLatest = atVersion == Request.Read.LATEST;
-    this.timeDisproofCount = coordinator.getTimeDisproofCount();
-    // One reading decides both fields, because the synchronization can end at any time.
-    long latestMicros = isLatest ? coordinator.getLatestMicros() : 0;
-    this.hasUpperBound = latestMicros != 0;
-    this.version = coordinator.selectVersion(Math.max(sessionVersion, latestMicros), atVersion);
+    this.reading = isLatest ? coordinator.readClusterTime() : null;
+    this.version = coordinator.selectVersion(sessionVersion, atVersion);
   }
 
   /**
@@ -75,12 +73,9 @@ abstract class ReadOperation implements Runnable {
     return false;
   }
 
-  /**
-   * See {@link Reply.ReadReply#isVersionInDoubt}. The acknowledgement of the barrier can disprove
-   * the upper bound from which the version was selected.
-   */
+  /** See {@link Reply.ReadReply#isVersionInDoubt}. */
   final boolean isVersionInDoubt() {
-    return isLatest && (!hasUpperBound || timeDisproofCount != coordinator.getTimeDisproofCount());
+    return reading != null && !reading.isSynchronized();
   }
 
   final long getVersion() {
@@ -95,6 +90,7 @@ abstract class ReadOperation implements Runnable {
   final void startAfterWait(ReadBarrier barrier) {
     // Writers that the read would have awaited at its arrival may have been decided since.
     maxAwaitedCommitVersion = coordinator.selectVersion(0, Request.Read.LATEST);
+    reading = barrier.reading();
     version = Math.max(barrier.version(), coordinator.getCoveredVersion());
     runRound(barrier);
   }
@@ -218,6 +214,13 @@ abstract class ReadOperation implements Runnable {
     }
     if (blockedFailure != null) {
       sendBlockedFailure(blockedFailure);
+    } else if (isFirstRound && reading != null && coordinator.isTimeDisproved(reading)) {
+      // The version may be below an acknowledged commit, and would bound a snapshot or a commit.
+      coordinator.countEvent("reads_with_disproved_time");
+      reading = coordinator.readClusterTime();
+      version = coordinator.selectVersion(version, Request.Read.LATEST);
+      startRound();
+      return;
     } else if (isLatest
         && isFirstRound
         && maxAwaitedCommitVersion > version

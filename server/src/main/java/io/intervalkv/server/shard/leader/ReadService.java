@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
@@ -53,11 +54,12 @@ final class ReadService {
 
   /** Logs the barrier of a latest read that has to wait before {@link #readKeysAfterWait}. */
   ReadBarrier logBarrier(Request.Read request) {
+    TimeReading reading = coordinator.readClusterTime();
     long version = bounds.computeFreshVersion(request.sessionVersion());
     CommandLog.Batch batch = bounds.logBarrier(version);
     // Only a batch with a callback starts a replication round at once.
     batch.runAfterApplied(() -> {});
-    return new ReadBarrier(version, batch);
+    return new ReadBarrier(reading, version, batch);
   }
 
   void readKeysAfterWait(

@@ -112,7 +112,7 @@ final class ShardLeader implements LeaderService {
     restoreLock = new RestoreLock(log, bounds, stateMachine);
     contention = new ContentionTracker(eventLoop);
     diagnostics = new LeaderDiagnostics(context, shardId, attempts);
-    DecisionRecorder decisions = new DecisionRecorder(ledger, roundTrip, diagnostics);
+    DecisionRecorder decisions = new DecisionRecorder(context, ledger, roundTrip, diagnostics);
     recovery = new RecoveryService(context, term, settings, shardId, attempts, decisions);
     ReadCoordinator coordinator =
         new ReadCoordinator(context, stateMachine, bounds, restoreLock, recovery);
