@@ -103,7 +103,8 @@ An estimate of an unsynchronized leader gets 1 ms of tolerance, or the drift bet
 A disproved reference used to let all leases expire, and then stepped by the survey's margin of 250 ms, which the nodes learned at different times. It now takes over from another host's bounds,
 and the other nodes stay synchronized. Reading that code also showed that steering moved the time by 10 µs at once, which could disprove a sample from just before the tick. It now precedes each sample.
 
-RESULTS
+The same pauses for 120 s then gave 0 of 5,261 commits out of order, no stale snapshot, and 16 aborts by withdrawal. Each figure is from one run on a saturated machine.
+400 simulator seeds passed, 8 of them with a withdrawal. So did 200 seeds of a build that fails every 20th check at random, with 4,674 withdrawals.
 
 Doubt exempted transactions from the check of real-time order without a limit, so permanent doubt would have passed. Each seed now requires that it ends after the faults.
 `verify` has no such limit yet.

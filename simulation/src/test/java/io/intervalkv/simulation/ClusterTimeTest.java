@@ -139,7 +139,15 @@ class ClusterTimeTest {
     startCluster(0);
     // A reference without bounds starts a survey. Only a session's queries show a doubt.
     List<Machine> hostMachines = hosts.stream().map(SimulatedNode::getMachine).toList();
-    cluster.getNetwork().addObserver(frame -> versionQueryCount -= frame.isRequest(Request.GetFreshVersion.class) && hostMachines.contains(frame.source()) ? 1 : 0);
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame ->
+                versionQueryCount -=
+                    frame.isRequest(Request.GetFreshVersion.class)
+                            && hostMachines.contains(frame.source())
+                        ? 1
+                        : 0);
     for (int round = 0; round < 3; round++) {
       loseRawTime(cluster.findLeader(ClusterMap.METADATA_SHARD_ID).orElseThrow());
       runTrials(Duration.ofSeconds(6));
@@ -159,7 +167,12 @@ class ClusterTimeTest {
     SimulatedNode leader = findLeader(key);
     loseRawTime(leader);
     FrameRule acknowledgements =
-        cluster.getNetwork().holdFrames(frame -> frame.message() instanceof PeerFrame.RaftFrame && frame.target() == leader.getMachine());
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.message() instanceof PeerFrame.RaftFrame
+                        && frame.target() == leader.getMachine());
     Transaction writer = sessions.getLast().beginTransaction();
     writer.put(key, VALUE);
     CompletableFuture<CommitResult> commit = writer.commitAsync();
@@ -167,7 +180,12 @@ class ClusterTimeTest {
     var read = sessions.getFirst().beginTransaction().getAsync(key);
     cluster.getScheduler().advanceTime(Duration.ofMillis(2));
     FrameRule entries =
-        cluster.getNetwork().holdFrames(frame -> frame.message() instanceof PeerFrame.RaftFrame && frame.source() == leader.getMachine());
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.message() instanceof PeerFrame.RaftFrame
+                        && frame.source() == leader.getMachine());
     acknowledgements.releaseFrames();
     cluster.getScheduler().advanceTime(Duration.ofMillis(5));
     assertThat(commit).isNotDone();

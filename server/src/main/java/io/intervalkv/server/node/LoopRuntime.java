@@ -1,6 +1,5 @@
 package io.intervalkv.server.node;
 
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
@@ -37,6 +36,7 @@ import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.leader.DataShard;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.server.time.ClockSampler;
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;

@@ -106,7 +106,8 @@ public sealed interface PeerFrame extends Encodable {
    * Carries a Raft message.
    *
    * @param senderPosition covers the votes and entries that {@code message} reports as durable
-   * @param earliestMicros the sender's lower bound of the cluster time if {@code message} acknowledges entries, or 0
+   * @param earliestMicros the sender's lower bound of the cluster time if {@code message}
+   *     acknowledges entries, or 0
    */
   record RaftFrame(
       int shardId, DurablePosition senderPosition, long earliestMicros, RaftMessage message)

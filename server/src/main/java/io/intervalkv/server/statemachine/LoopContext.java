@@ -1,10 +1,10 @@
 package io.intervalkv.server.statemachine;
 
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.metrics.LoopDiagnostics;
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.transport.routing.ShardRequester;
 
 /** What an event loop provides to the state machines of its replicas. */

@@ -15,9 +15,9 @@ import java.util.function.LongSupplier;
  * <p>Each sample is widened by its whole round trip, so the bounds hold for any delay in either
  * direction. They assume only that the raw clock's drift is bounded, and do not use the wall clock.
  *
- * <p>A raw clock that stops during the pause of a virtual machine breaks that assumption. Every node
- * therefore adopts each higher lower bound that a peer sends. One that passes the upper bound ends
- * the lease, and {@linkplain #isDisproved disproves} the readings that were too low.
+ * <p>A raw clock that stops during the pause of a virtual machine breaks that assumption. Every
+ * node therefore adopts each higher lower bound that a peer sends. One that passes the upper bound
+ * ends the lease, and {@linkplain #isDisproved disproves} the readings that were too low.
  */
 public final class ClusterClock {
   /** The longest lease. A failover of the metadata shard takes much less. */

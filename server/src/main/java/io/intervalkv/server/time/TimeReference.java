@@ -66,9 +66,14 @@ public final class TimeReference {
     /** The raw time of the last call of {@link #advanceTime}. */
     long steerMicros;
 
-    Epoch(long id, long offsetMicros, long inheritedUncertaintyMicros, long inheritedExpiryMicros, long nowMicros) {
- this.targetOffsetMicros = offsetMicros;
- this.steerMicros = nowMicros;
+    Epoch(
+        long id,
+        long offsetMicros,
+        long inheritedUncertaintyMicros,
+        long inheritedExpiryMicros,
+        long nowMicros) {
+      this.targetOffsetMicros = offsetMicros;
+      this.steerMicros = nowMicros;
       this.id = id;
       this.offsetMicros = offsetMicros;
       this.inheritedUncertaintyMicros = inheritedUncertaintyMicros;
@@ -79,7 +84,8 @@ public final class TimeReference {
     long advanceTime(long nowMicros) {
       long maxChangeMicros = (nowMicros - steerMicros) / STEERING_DIVISOR;
       steerMicros = nowMicros;
-      offsetMicros += Math.clamp(targetOffsetMicros - offsetMicros, -maxChangeMicros, maxChangeMicros);
+      offsetMicros +=
+          Math.clamp(targetOffsetMicros - offsetMicros, -maxChangeMicros, maxChangeMicros);
       return nowMicros + offsetMicros;
     }
   }
@@ -232,7 +238,7 @@ public final class TimeReference {
         offsetMicros,
         uncertaintyMicros,
         inheritedExpiryMicros,
- clock.getRawMicros());
+        clock.getRawMicros());
   }
 
   /** Returns whether each node of the cluster has lost its lease, so that none must expire. */
@@ -266,7 +272,8 @@ public final class TimeReference {
     }
     long clusterMicros = epoch.advanceTime(nowMicros);
     // The addend covers the truncation of raw times to microseconds.
-    if (clock.isDisproved(new TimeReading(clusterMicros + 1, nowMicros, /* isSynchronized= */ true))) {
+    if (clock.isDisproved(
+        new TimeReading(clusterMicros + 1, nowMicros, /* isSynchronized= */ true))) {
       // This raw clock may have stopped. The time then continues within the bounds of another host,
       // as after a failover. If no host has a lease above the lower bound, it steps forward.
       epoch = null;

@@ -1,6 +1,5 @@
 package io.intervalkv.server.shard.concurrency;
 
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
@@ -10,6 +9,7 @@ import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
+import io.intervalkv.server.time.TimeReading;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.intervalkv.server.shard.concurrency;
 
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
@@ -22,6 +21,7 @@ import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.server.shard.replicated.ShardCommand.PendingWrite;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.storage.state.ShardState;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +107,12 @@ public final class VoteLedger {
    * @param isStaged whether the log already holds the keys and values of the request as fragments
    */
   public void logVote(
-      ShardAttempt attempt, Validation validation, Vote vote, TimeReading reading, long mapEpoch, boolean isStaged) {
+      ShardAttempt attempt,
+      Validation validation,
+      Vote vote,
+      TimeReading reading,
+      long mapEpoch,
+      boolean isStaged) {
     bounds.checkVote(attempt.getId(), vote);
     Accept accept = createAccept(validation.getRequest(), validation.states, vote, mapEpoch);
     ShardCommand command =

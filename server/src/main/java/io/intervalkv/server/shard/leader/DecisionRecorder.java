@@ -1,13 +1,13 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.statemachine.LoopContext;
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.server.shard.concurrency.EffectiveRoundTrip;
 import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.shard.concurrency.VoteLedger;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.time.TimeReading;
 
 /**
  * Logs the end of an attempt, and reports it to the statistics and to the requests that wait for
@@ -19,8 +19,12 @@ final class DecisionRecorder {
   private final EffectiveRoundTrip roundTrip;
   private final LeaderDiagnostics diagnostics;
 
-  DecisionRecorder(LoopContext loopContext, VoteLedger ledger, EffectiveRoundTrip roundTrip, LeaderDiagnostics diagnostics) {
- this.loopContext = loopContext;
+  DecisionRecorder(
+      LoopContext loopContext,
+      VoteLedger ledger,
+      EffectiveRoundTrip roundTrip,
+      LeaderDiagnostics diagnostics) {
+    this.loopContext = loopContext;
     this.ledger = ledger;
     this.roundTrip = roundTrip;
     this.diagnostics = diagnostics;

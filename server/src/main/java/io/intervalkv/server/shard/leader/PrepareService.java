@@ -1,6 +1,5 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.ParticipantState.Aborted;
@@ -20,6 +19,7 @@ import io.intervalkv.server.shard.concurrency.VoteLedger;
 import io.intervalkv.server.shard.concurrency.WaitQueue.WaitReason;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
 import java.util.ArrayList;
@@ -100,7 +100,9 @@ final class PrepareService {
    * could lose it, and the next leader could answer differently.
    */
   void sendState(ShardAttempt attempt, Responder responder) {
-    attempt.getBatch().runAfterApplied(new PendingStateReply(decisions, attempt, attempt.getState(), responder));
+    attempt
+        .getBatch()
+        .runAfterApplied(new PendingStateReply(decisions, attempt, attempt.getState(), responder));
   }
 
   /** Validates the first request of the new {@code attempt}. */
@@ -272,7 +274,7 @@ final class PrepareService {
             attempt,
             this,
             pass.createVote(),
- reading,
+            reading,
             responder.getMapEpoch(),
             /* isStaged= */ staging != null);
         recovery.watchVote(attempt, getRequest());

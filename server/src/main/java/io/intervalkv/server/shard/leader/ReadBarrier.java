@@ -1,7 +1,7 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.server.shard.concurrency.CommandLog;
+import io.intervalkv.server.time.TimeReading;
 
 /**
  * The barrier of a latest read that commits while the read waits for an intent.

@@ -1,6 +1,5 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -8,6 +7,7 @@ import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.time.TimeReading;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
@@ -9,6 +8,7 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
 import org.jspecify.annotations.Nullable;

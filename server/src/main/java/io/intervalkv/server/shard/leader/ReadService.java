@@ -1,6 +1,5 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
@@ -11,6 +10,7 @@ import io.intervalkv.server.shard.concurrency.KeyTable;
 import io.intervalkv.server.shard.concurrency.RangeTable;
 import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.storage.state.ShardState;
 import org.jspecify.annotations.Nullable;
 

@@ -54,13 +54,16 @@ final class Resolution {
 
   void startRound() {
     // This shard's own vote counts only once it is committed and verified, like every other.
-    attempt.getBatch().runAfterApplied(() -> {
-      if (decisions.verifyVote(attempt)) {
-        collectStates(/* areDeferred= */ false);
-      } else {
-        endCallback.run();
-      }
-    });
+    attempt
+        .getBatch()
+        .runAfterApplied(
+            () -> {
+              if (decisions.verifyVote(attempt)) {
+                collectStates(/* areDeferred= */ false);
+              } else {
+                endCallback.run();
+              }
+            });
   }
 
   /** A request makes a participant without a vote reject, so deferred ones are asked last. */
