@@ -43,3 +43,8 @@ Aborts include refusals. **The limits are missed, also as multiples of the floor
 3. **The search for a leader** took 353 of the 720 ms of the slowest 1%, with 7 changes of leadership a second. Of the logged transfers, 858 were for health and 232 for saturation.
 4. **Client machines** lost up to 2 of 8 cores to steal, and two counted as saturated. The worst had a commit p99 of 655 ms, and the median one 191 ms.
 5. The kernel's counters show almost no TCP timeout during the runs, so lost packets are not the cause.
+
+## The second question
+
+Which of packets, searches, transfers, throttling, TCP's congestion control and the load generator's two carrier threads cause the distance to the floor?
+A smaller cluster has either a leader's packets or a client machine's, but not both. So one run at full scale switches a patched build between variants every 10 s.
