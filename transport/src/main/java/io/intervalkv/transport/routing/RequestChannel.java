@@ -57,6 +57,9 @@ final class RequestChannel {
   /** Like {@link #silenceStartNanos}, but it outlasts connections. */
   private long unansweredSinceNanos;
 
+  /** The time of the latest reply, or 0. The listener sets it, which saves a read of the clock. */
+  long lastReplyNanos;
+
   private @Nullable String lastError;
   private boolean isRecentlyUsed;
   private boolean isDisabled;

@@ -33,6 +33,10 @@ final class SearchRounds {
     }
   }
 
+  boolean mayAllRequestsQueue() {
+    return minQueueNanos > 0;
+  }
+
   void recordRound(long nowNanos) {
     lastRoundNanos = nowNanos;
   }

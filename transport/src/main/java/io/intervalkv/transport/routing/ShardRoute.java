@@ -294,11 +294,17 @@ final class ShardRoute {
         : Math.min(requests.getSweepDueNanos(), computeSearchDueNanos());
   }
 
-  /** Counts the progress of a large frame like a reply of the leader. Precedes each sweep. */
-  void recordTransferProgress(long nowNanos) {
+  /**
+   * Counts the progress of a large frame like a reply of the leader. While all requests may be
+   * queued for intents, so does a reply for another shard: that endpoint would have redirected them
+   * if it no longer led. Precedes each sweep.
+   */
+  void recordLeaderProgress(long nowNanos) {
     if (leader != null && silenceStartNanos != 0) {
-      silenceStartNanos =
-          Math.max(silenceStartNanos, Math.min(nowNanos, leader.getProgressNanos()));
+      long progressNanos =
+          Math.max(
+              leader.getProgressNanos(), search.mayAllRequestsQueue() ? leader.lastReplyNanos : 0);
+      silenceStartNanos = Math.max(silenceStartNanos, Math.min(nowNanos, progressNanos));
     }
   }
 

@@ -398,7 +398,7 @@ public final class ShardRouter implements ShardRequester {
     List<PendingRequest> expiredRequests = new ArrayList<>();
     for (ShardRoute route : List.copyOf(sweepTimer.getActiveRoutes())) {
       if (route.hasRequests()) {
-        route.recordTransferProgress(nowNanos);
+        route.recordLeaderProgress(nowNanos);
         probeIfSilent(route, nowNanos);
         searchMapIfSilent(route, nowNanos);
         route.sweepRequests(nowNanos, expiredRequests);
@@ -481,6 +481,7 @@ public final class ShardRouter implements ShardRequester {
       pastVersionBound.addReport(frame.serverMicros(), nowNanos);
       refresher.recordEpoch(channel, frame.mapEpoch(), frame.lastNodeId());
       channel.getLoad().recordReply(frame, nowNanos);
+      channel.lastReplyNanos = nowNanos;
       PendingRequest request = requests.findRequest(frame.requestId());
       Reply reply = frame.reply();
       if (request == null) {

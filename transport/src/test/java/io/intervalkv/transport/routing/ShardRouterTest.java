@@ -7,6 +7,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -304,6 +305,30 @@ class ShardRouterTest {
     loop.advanceMillis(1900);
     assertThat(replies).isEmpty();
     assertThat(router.isShardUnavailable(1)).isFalse();
+  }
+
+  @Test
+  void searchesForAQueuedReadOnlyOnceItsEndpointIsSilent() {
+    IntentClaim claim =
+        new IntentClaim(1, 1, false, IntentClaim.ReadMode.ALWAYS, true, 2_000_000, 0, 0, 0);
+    Request read = new Request.Read(0, Request.Read.LATEST, List.of(Key.of("hot")), claim, 1);
+    cluster.script =
+        call -> {
+          if (call.nodeId() != 1 || call.getShardId() != 1) {
+            answerWithLeader(call, 1);
+          }
+        };
+    router.sendRequest(1, read, loop.getNanosAfterMillis(3000), handler);
+    for (int index = 0; index < 20; index++) {
+      router.sendRequest(
+          2, new Request.ReportResolved(1, index, 0), loop.getNanosAfterMillis(2000), handler);
+      loop.advanceMillis(50);
+    }
+    assertThat(replies).hasSize(20);
+    assertThat(cluster.calls).as("the read and the requests for shard 2").hasSize(21);
+
+    loop.advanceMillis(60);
+    assertThat(cluster.countCalls(2)).as("search requests after the silence").isPositive();
   }
 
   @Test
