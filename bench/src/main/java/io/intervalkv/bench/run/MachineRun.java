@@ -42,6 +42,14 @@ final class MachineRun implements AutoCloseable {
   /** What this machine has learned from its logs. */
   record LogAnalysis(ReservationVerifier verifier, List<ShardStalls.Stall> stallBySecond) {}
 
+  /** With spare carriers, the scheduler wakes one whenever a blocking call returns. */
+  private static final int LOCAL_RATE_PER_CARRIER = 5000;
+
+  /**
+   * A call to many nodes costs more, and would wait for a carrier. See journal/customer-peak.md.
+   */
+  private static final int NETWORKED_RATE_PER_CARRIER = 1500;
+
   private final MachineGroup group;
   private final MachineSettings machine;
   private final BenchmarkSettings settings;
@@ -250,6 +258,8 @@ final class MachineRun implements AutoCloseable {
       int rate,
       Burst burst)
       throws IOException {
+    int ratePerCarrier =
+        machine.machineCount() > 1 ? NETWORKED_RATE_PER_CARRIER : LOCAL_RATE_PER_CARRIER;
     workers.add(
         new WorkerProcess(
             new WorkerSettings(
@@ -260,6 +270,7 @@ final class MachineRun implements AutoCloseable {
                 sessions,
                 rate,
                 burst,
+                Math.max(1, Math.ceilDiv(Math.max(rate, burst.rate()), ratePerCarrier)),
                 plan.overloadedKeys(),
                 plan.history()),
             settings.clientCpus()));

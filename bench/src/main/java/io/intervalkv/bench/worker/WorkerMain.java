@@ -30,9 +30,6 @@ import java.util.concurrent.CompletableFuture;
 public final class WorkerMain {
   private static final Duration LOG_FLUSH_INTERVAL = Duration.ofMillis(100);
 
-  /** With spare carriers, the scheduler wakes one whenever a blocking call returns. */
-  private static final int RATE_PER_CARRIER = 5000;
-
   private final WorkerProtocol protocol = new WorkerProtocol(System.in, System.out);
   private final WorkerSettings settings;
   private final RequestLog log;
@@ -45,14 +42,10 @@ public final class WorkerMain {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> exitWithError(error));
     WorkerMain worker = new WorkerMain(Path.of(arguments[0]));
-    int carrierCount =
-        Math.max(
-            1,
-            Math.ceilDiv(
-                Math.max(worker.settings.rate(), worker.settings.burst().rate()),
-                RATE_PER_CARRIER));
     System.getProperties()
-        .putIfAbsent("jdk.virtualThreadScheduler.parallelism", Integer.toString(carrierCount));
+        .putIfAbsent(
+            "jdk.virtualThreadScheduler.parallelism",
+            Integer.toString(worker.settings.carrierCount()));
     if (worker.settings.role() == WorkerSettings.Role.PROXY) {
       worker.runProxy(WorkerProcess.getSocketFile(Path.of(arguments[0])));
     } else {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientIndex unique among the processes with sessions; a {@link Role#DYING_SESSIONS} worker
  *     also uses all higher indexes
  * @param rate requests per second; ignored by a worker that generates no load
+ * @param carrierCount the threads that run the virtual threads of blocking calls
  */
 public record WorkerSettings(
     Role role,
@@ -26,6 +27,7 @@ public record WorkerSettings(
     SessionSettings sessions,
     int rate,
     Burst burst,
+    int carrierCount,
     OverloadedKeys overloadedKeys,
     HistoryPartition history) {
   /**
