@@ -36,8 +36,8 @@ Aborts include refusals. **The limits are missed, also as multiples of the floor
 **The second run stayed gathered, and shows what is left.** These are readings of its records; none has been tested by a change.
 
 1. **Packets.** Leaders handled about 20,000 a second and client machines 24,000, against the probe's estimated 15,000 and measured 16,000. On a leader, two tunnel processes were each
-   half busy beside two loops at 50 to 60%, on 4 cores. Replication shares that queue with the replies. On the busiest sockets of one leader, data flowed in one direction only, with a
-   bare TCP acknowledgement for every two or three segments. So one socket for both directions of a pair of nodes should save packets.
+   half busy beside two loops at 50 to 60%, on 4 cores. Replication shares that queue with the replies. **Wrong guess:** sockets with data in one direction only, and many bare
+   TCP acknowledgements, were taken for the product's. They were the tunnel's own.
 2. **Collapses.** The best seconds had a commit p99 of 76 to 100 ms. In between, refusals reached 60% of the requests for seconds, first when the warm-up approached the full rate.
    1.09 million transactions were not admitted. The metrics of most servers showed throttling, at under 3 of 4 cores. One throttled leader of 30 refuses a fifth of all transactions.
 3. **The search for a leader** took 353 of the 720 ms of the slowest 1%, with 7 changes of leadership a second. Of the logged transfers, 858 were for health and 232 for saturation.
@@ -48,3 +48,40 @@ Aborts include refusals. **The limits are missed, also as multiples of the floor
 
 Which of packets, searches, transfers, throttling, TCP's congestion control and the load generator's two carrier threads cause the distance to the floor?
 A smaller cluster has either a leader's packets or a client machine's, but not both. So one run at full scale switches a patched build between variants every 10 s.
+
+The build is `ee9864ad` with switches. Each row is one window of 8 s at 150,000/s, and includes the changes of the rows above it, unless stated. Latencies are those of
+the sampled commits (1 in 16). The floor was 36 and 37 ms, with a median of 10 ms. The windows ran from the last row to the first.
+
+| Variant | Commit p50 / p90 / p99, ms | Packets/s of a leader; a client machine |
+|---|---|---|
+| Defaults | 34 / 72 / 370 | 21,600; 25,200 |
+| 4 carriers instead of 2, no admission thresholds, no search for 150 ms | 36 / 71 / 200 | 20,800; 24,900 |
+| Reno instead of BBR | 34 / 60 / 99 | 19,900; 24,200 |
+| Replies wait up to 4 ms for the other loop, instead of about 1 ms | 36 / 60 / 96 | 17,800; 21,200 |
+| No spreading, and a margin of 5 ms for transfers by health | 32 / 54 / 79 | 18,000; 21,400 |
+| A proxy's pass costs 267 instead of 134 µs per socket | 29 / 46 / 74 | 13,200; 14,600 |
+| Rounds of 8 instead of 4 ms | **27 / 38 / 60** | 12,400; 14,700 |
+
+A second series changed one thing at a time from the last row. The hosts became slower during it: the unchanged variant went from 27 / 38 / 61 to about 31 / 47 / 72.
+
+| Variant | Commit p50 / p90 / p99, ms | Packets/s |
+|---|---|---|
+| Unchanged | 27 / 38 / 61 | 12,100; 13,700 |
+| 400 µs per socket | 31 / 39 / **54** | 10,000; 11,300 |
+| BBR | 28 / 39 / 67 | 12,000; 13,700 |
+| 200 µs per socket, rounds of 6 ms | 26 / 43 / 72 | 13,900; 15,800 |
+| 7 carriers | 28 / 41 / 62 | 12,000; 13,600 |
+| The proxy polls without a pause; with pauses of 1.5 ms | 29 / 44 / 67; 31 / 49 / 73 | 12,800; 14,700 and 11,600; 13,300 |
+| The default margin for health | 33 / 52 / 76 | 11,800; 13,600 |
+| The default search, and by chance an election | 37 / 65 / 185 | 12,500; 14,900 |
+| Thresholds and spreading on | 31 / 47 / 72 | 11,800; 13,800 |
+| 400 µs per socket, rounds of 12 ms | 66 / 142 / 1,087, a collapse | 22,800; 19,400 |
+
+- **Packets decide.** Halving them lowered even the median, although each request waits 4 ms longer for its pass and round. The congestion control does not matter: its apparent gain was an election in the window before.
+- **Nearly half of the packets were surplus.** A request packet had 1.6 reply packets and 0.5 bare acknowledgements. The probe has one reply.
+- **A bug:** the first connection of a socket selected its batching, and a proxy's own request for the map could be that one. Such sockets carried 1,700 unpaced writes a second, three of them to one leader.
+- **The collapse is metastable.** After a disturbance of 200 ms, the end-to-end p99 stayed at the timeout for 20 to 30 s, with 15 to 20% aborts. Three loops feed it: reads that queue for hot keys made
+  their sessions search the followers; votes that block for 100 ms are resolved with unpaced packets between all leaders; and the queues of hot keys themselves.
+- **Hot keys set the end-to-end p99,** at 155 to 170 ms beside a commit p99 of 55 ms and 0.7% aborts. By arithmetic, the key of rank k gets 70 / k^0.45 writes a second, and 12% of the transactions meet a key that is claimed or held for a cycle of 60 ms.
+- About every 20 s, one of the 30 leaders lost an election, mostly in a second in which it wrote 30 to 65 MB of flushes and compactions. Each cost 2 s with a p99 above 200 ms.
+- One of 90 nodes crashed inside the JVM's collector, in the second in which a profiler was attached to it.
