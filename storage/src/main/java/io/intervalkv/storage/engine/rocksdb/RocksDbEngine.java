@@ -76,6 +76,7 @@ public final class RocksDbEngine implements StorageEngine {
   private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final WriteBatchPool batchPool = new WriteBatchPool();
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final CompactionThrottle throttle;
   private final RocksDB database;
@@ -241,8 +242,8 @@ public final class RocksDbEngine implements StorageEngine {
   @Override
   public void write(Consumer<EngineWriter> batch) {
     backgroundErrors.throwIfStopped();
-    try (WriteBatch writeBatch = new WriteBatch();
-        RocksDbWriter writer = new RocksDbWriter(this, writeBatch)) {
+    WriteBatch writeBatch = batchPool.acquireBatch();
+    try (RocksDbWriter writer = new RocksDbWriter(this, writeBatch)) {
       batch.accept(writer);
       if (writeBatch.count() > 0) {
         delayWrite(writeBatch.getDataSize(), updateCompactionRate());
@@ -261,6 +262,8 @@ public final class RocksDbEngine implements StorageEngine {
     } catch (RocksDBException exception) {
       backgroundErrors.throwIfStopped();
       throw translateException("write", exception);
+    } finally {
+      batchPool.releaseBatch(writeBatch, /* maxRetainedBytes= */ resources.getMemtableBytes());
     }
   }
 
@@ -512,6 +515,7 @@ public final class RocksDbEngine implements StorageEngine {
 
   private void closeOptions() {
     writeOptions.close();
+    batchPool.close();
     descriptors.forEach(descriptor -> descriptor.getOptions().close());
     databaseOptions.close();
     throttle.close();
