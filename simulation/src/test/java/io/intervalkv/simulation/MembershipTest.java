@@ -32,6 +32,7 @@ import io.intervalkv.storage.memory.InMemoryDirectory;
 import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -475,8 +476,8 @@ class MembershipTest {
         .getNetwork()
         .blockInboundConnections(
             firstTarget.getMachine(), source.getMachine(), secondTarget.getMachine());
-    setNodeState(source, NodeState.DRAINING);
-    assertThat(getMap().listHostedShards(findNodeId(firstTarget))).isNotEmpty();
+    ClusterMap repliedMap = setNodeState(source, NodeState.DRAINING);
+    assertThat(repliedMap.listHostedShards(findNodeId(firstTarget))).isNotEmpty();
 
     scheduler.advanceTime(REBUILD_DELAY.multipliedBy(6));
 
@@ -879,12 +880,14 @@ class MembershipTest {
     return node.findMember(getMap()).orElseThrow().nodeId();
   }
 
-  private void setNodeState(SimulatedNode node, NodeState state) {
+  /** Returns the map of the reply, which may arrive before any node has stored that map. */
+  private ClusterMap setNodeState(SimulatedNode node, NodeState state) {
     Request.SetNodeState request = new Request.SetNodeState(findNodeId(node), state);
-    assertThat(
-            cluster.waitForResult(
-                client.sendMembershipRequest(getMap(), request, Duration.ofSeconds(5))))
-        .containsInstanceOf(Reply.MapReply.class);
+    Optional<Reply> reply =
+        cluster.waitForResult(
+            client.sendMembershipRequest(getMap(), request, Duration.ofSeconds(5)));
+    assertThat(reply).containsInstanceOf(Reply.MapReply.class);
+    return ((Reply.MapReply) reply.orElseThrow()).map();
   }
 
   private void waitForEvent(String counterName) {

@@ -2,8 +2,6 @@ package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.netty.NettyEventLoop;
-import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,17 +13,10 @@ import org.jspecify.annotations.Nullable;
  * monotonic time does not advance during one, so a batch of requests needs one read of the clock.
  */
 final class GuardedEventLoop implements EventLoop {
-  /** After this time, another thread leaves the remaining tasks to the loop's own. */
-  private static final long MAX_INLINE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
-
   private final NettyEventLoop delegate;
   private final TaskGuard guard;
 
-  // Written under the loop's lock. A thread without it can never read itself from inlineThread.
-  private final ArrayDeque<Runnable> inlineTasks = new ArrayDeque<>();
-  private @Nullable Thread inlineThread;
-
-  // The same holds for eventThread.
+  /** Written on the loop. Another thread can never read itself from it. */
   private @Nullable Thread eventThread;
 
   /** The time of the present event, or 0 until it is first needed. */
@@ -69,44 +60,7 @@ final class GuardedEventLoop implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
-    if (inlineThread == Thread.currentThread()) {
-      inlineTasks.add(guardTask(task));
-    } else {
-      delegate.execute(guardTask(task));
-    }
-  }
-
-  /**
-   * Like {@link #execute}, but if the loop is idle, the calling thread runs {@code task} and the
-   * tasks that it submits. That saves a wake-up. See journal/request-polling.md.
-   */
-  void executeInlineIfIdle(Runnable task) {
-    boolean hasRun =
-        delegate.tryRunInline(
-            () -> {
-              runInlineTasks(task);
-              return true;
-            });
-    if (!hasRun) {
-      execute(task);
-    }
-  }
-
-  private void runInlineTasks(Runnable firstTask) {
-    long deadlineNanos = delegate.getMonotonicNanos() + MAX_INLINE_NANOS;
-    inlineThread = Thread.currentThread();
-    try {
-      runEvent(firstTask);
-      while (!inlineTasks.isEmpty() && delegate.getMonotonicNanos() < deadlineNanos) {
-        inlineTasks.remove().run();
-      }
-    } catch (Throwable error) {
-      // At once, because the loop must not handle any input after the error.
-      guard.reportFailure(error);
-    }
-    inlineThread = null;
-    inlineTasks.forEach(delegate::execute);
-    inlineTasks.clear();
+    delegate.execute(guardTask(task));
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.intervalkv.server.runtime;
 import com.sun.management.ThreadMXBean;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.CounterNames;
-import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.NodeEnvironment;
 import io.intervalkv.server.peer.PauseDetector;
@@ -67,6 +66,7 @@ final class LocalEnvironment implements NodeEnvironment {
     this.tls = tls;
     this.directory = directory;
     this.guard = new TaskGuard(stopSignal, pauseDetector);
+    loopGroup.enableSharedThreads();
     long intervalNanos = pauseDetector.getSampleIntervalNanos();
     var _ =
         probeThread.scheduleWithFixedDelay(
@@ -79,7 +79,6 @@ final class LocalEnvironment implements NodeEnvironment {
     NettyEventLoop nettyLoop =
         new NettyEventLoop(loopGroup, name, false, tls, guard::reportFailure);
     nettyLoops.add(nettyLoop);
-    nettyLoop.execute(nettyLoop::enableInlineTasks);
     GuardedEventLoop loop = new GuardedEventLoop(nettyLoop, guard);
     guardedLoops.add(loop);
     StateExecutors stateExecutors =
@@ -92,14 +91,14 @@ final class LocalEnvironment implements NodeEnvironment {
             loop,
             (address, handshake, listener) ->
                 nettyLoop.connect(address, handshake, new GuardedListener(listener, loop)),
-            createExecutor(name + "-log", 1, loop::executeInlineIfIdle),
+            new LogWriteExecutor(nettyLoop, createExecutor(name + "-log", 1, loop::execute)),
             stateExecutors,
             directory.openLogDirectory(loops.size()),
             engine,
             admissionHistories));
   }
 
-  private BlockingExecutor createExecutor(String name, int threadCount, Executor callbackExecutor) {
+  private ThreadExecutor createExecutor(String name, int threadCount, Executor callbackExecutor) {
     ThreadExecutor executor = new ThreadExecutor(name, threadCount, callbackExecutor, guard);
     executors.add(executor);
     return executor;

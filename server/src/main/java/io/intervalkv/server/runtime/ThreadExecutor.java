@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Runs blocking tasks on a fixed count of threads. Its users bound the tasks that they submit. */
-final class ThreadExecutor implements BlockingExecutor, AutoCloseable {
+final class ThreadExecutor implements BlockingExecutor, Executor, AutoCloseable {
   private final Executor callbackExecutor;
   private final TaskGuard guard;
   private final ThreadPoolExecutor threads;
@@ -30,18 +30,27 @@ final class ThreadExecutor implements BlockingExecutor, AutoCloseable {
 
   @Override
   public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-    threads.execute(
-        () -> {
-          if (!guard.admitTask()) {
-            return;
-          }
-          try {
-            T result = task.get();
-            callbackExecutor.execute(() -> callback.accept(result));
-          } catch (Throwable error) {
-            guard.reportFailure(error);
-          }
-        });
+    execute(createJob(task, callback));
+  }
+
+  /** Returns what runs {@code task} on any thread, and passes on its result or its failure. */
+  <T> Runnable createJob(Supplier<T> task, Consumer<T> callback) {
+    return () -> {
+      if (!guard.admitTask()) {
+        return;
+      }
+      try {
+        T result = task.get();
+        callbackExecutor.execute(() -> callback.accept(result));
+      } catch (Throwable error) {
+        guard.reportFailure(error);
+      }
+    };
+  }
+
+  @Override
+  public void execute(Runnable job) {
+    threads.execute(job);
   }
 
   /** Waits for the running tasks, which may use native resources that are closed next. */

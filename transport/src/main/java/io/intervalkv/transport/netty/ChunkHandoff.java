@@ -18,21 +18,27 @@ final class ChunkHandoff {
    */
   record Route(NettyConnection connection, Link link) {}
 
-  /** The state of one pair of loops. */
+  /** The state of one pair of loops, for either their urgent chunks or their other ones. */
   static final class Link {
     final ChunkQueue queue = new ChunkQueue();
     private final Runnable deliveryTask = queue::deliverChunks;
     private final NettyEventLoop target;
-    private boolean isNotificationDue;
-    private boolean isUrgent;
 
-    private Link(NettyEventLoop target) {
-      this.target = target;
+    /** Whether the chunks must not wait for the target's {@link RequestPoller}. */
+    private final boolean isUrgent;
+
+    private boolean isNotificationDue;
+
+    private Link(LinkKey key) {
+      this.target = key.target();
+      this.isUrgent = key.isUrgent();
     }
   }
 
+  private record LinkKey(NettyEventLoop target, boolean isUrgent) {}
+
   private final NettyEventLoop loop;
-  private final Map<NettyEventLoop, Link> linksByTarget = new ConcurrentHashMap<>();
+  private final Map<LinkKey, Link> links = new ConcurrentHashMap<>();
   private final List<ChunkQueue> inboundQueues = new CopyOnWriteArrayList<>();
   private final ArrayDeque<Link> changedLinks = new ArrayDeque<>();
 
@@ -40,44 +46,44 @@ final class ChunkHandoff {
     this.loop = loop;
   }
 
-  Route createRoute(NettyConnection connection) {
-    return new Route(connection, linksByTarget.computeIfAbsent(connection.loop, this::createLink));
+  Route createRoute(NettyConnection connection, boolean isUrgent) {
+    return new Route(
+        connection,
+        links.computeIfAbsent(new LinkKey(connection.loop, isUrgent), this::createLink));
   }
 
-  private Link createLink(NettyEventLoop target) {
-    Link link = new Link(target);
-    target.handoff.inboundQueues.add(link.queue);
+  private Link createLink(LinkKey key) {
+    Link link = new Link(key);
+    if (!link.isUrgent) {
+      link.target.handoff.inboundQueues.add(link.queue);
+    }
     return link;
   }
 
-  /**
-   * @param isUrgent whether the chunk must not wait for the target's {@link RequestPoller}
-   */
-  void addChunk(
-      Route route, ChunkFormat.Type type, byte[] body, int offset, int length, boolean isUrgent) {
+  void addChunk(Route route, ChunkFormat.Type type, byte[] body, int offset, int length) {
     Link link = route.link();
     // A deferring loop queues its own requests too. It then reads all its sockets before it serves
     // any request, so that the other loops get theirs in time for the round.
-    if (link.target == loop
-        && (isUrgent || (!loop.poller.isDeferring() && link.queue.isDrained()))) {
+    if (isReadyForChunks(link) && link.target.isLoopThread() && link.queue.isDrained()) {
       route.connection().handleChunk(type, body, offset, length);
-    } else if (link.queue.addChunk(route.connection(), type, body, offset, length) || isUrgent) {
-      link.isUrgent |= isUrgent;
-      if (!link.isNotificationDue) {
-        link.isNotificationDue = true;
-        changedLinks.add(link);
-      }
+    } else if (link.queue.addChunk(route.connection(), type, body, offset, length)
+        && !link.isNotificationDue) {
+      link.isNotificationDue = true;
+      changedLinks.add(link);
     }
+  }
+
+  private static boolean isReadyForChunks(Link link) {
+    return link.isUrgent || !link.target.poller.isDeferring();
   }
 
   /** Wakes the loops that have new chunks, unless they will poll for them. */
   void notifyTargets() {
     for (Link link; (link = changedLinks.poll()) != null; ) {
-      if (link.isUrgent || !link.target.poller.isDeferring()) {
+      if (isReadyForChunks(link)) {
         link.target.execute(link.deliveryTask);
       }
       link.isNotificationDue = false;
-      link.isUrgent = false;
     }
   }
 

@@ -1,10 +1,8 @@
 package io.intervalkv.transport.netty;
 
-import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
-import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.netty.WireFormat.ControlType;
 import io.intervalkv.transport.tls.TlsIdentity;
 import io.netty.buffer.ByteBuf;
@@ -141,12 +139,7 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     timer.cancel(false);
-    int loopIndex = Endpoints.getLoopIndex(request.handshake().targetEndpoint());
-    NettyEventLoop loop =
-        request.handshake().purpose() == Handshake.Purpose.REPLICATION
-                && loopIndex < listener.loops().size()
-            ? listener.loops().get(loopIndex)
-            : LoopGroup.selectOwner(listener.loops());
+    NettyEventLoop loop = LoopGroup.selectOwner(listener.loops());
     channel.pipeline().remove(this);
     Sockets.moveChannel(
         channel,

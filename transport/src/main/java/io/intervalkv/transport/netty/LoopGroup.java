@@ -22,14 +22,15 @@ import org.jspecify.annotations.Nullable;
 public final class LoopGroup {
   /**
    * The purpose is a part of the key, so that heartbeats never wait behind log entries in a kernel
-   * buffer. The other parts select the {@link ConnectionBudget.Kind}.
+   * buffer. A proxy's own requests are separate, because the first connection of a socket selects
+   * its {@link SocketOutput.Batching}. The other parts select the {@link ConnectionBudget.Kind}.
    */
   private record SocketKey(
       NodeAddress address,
       Handshake.Purpose purpose,
-      int sourceId,
-      int targetEndpoint,
-      boolean isAdministrative) {}
+      int sourceNodeId,
+      boolean isAdministrative,
+      boolean isForwarded) {}
 
   final long minWriteDelayNanos;
 
@@ -42,6 +43,8 @@ public final class LoopGroup {
   final PassClock passClock = new PassClock();
 
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
+  final RoundWrites roundWrites = new RoundWrites(loops);
+  final LoopBalancer balancer = new LoopBalancer();
   private final Map<SocketKey, OpenedSocket> sockets = new ConcurrentHashMap<>();
   private final Map<Long, NodeAddress> proxiesByClusterId = new ConcurrentHashMap<>();
   private @Nullable AddressQueries addressQueries;
@@ -59,6 +62,11 @@ public final class LoopGroup {
     this.minWriteDelayNanos = minWriteDelayNanos;
   }
 
+  /** Lets the loops share threads while their load is low. */
+  public void enableSharedThreads() {
+    balancer.enable();
+  }
+
   /** Returns the loop that reads the fewest sockets. */
   static NettyEventLoop selectOwner(List<NettyEventLoop> candidates) {
     // Sockets that are accepted at once are not counted yet, so ties are broken at random.
@@ -71,6 +79,10 @@ public final class LoopGroup {
     loops.add(loop);
   }
 
+  int getLoopCount() {
+    return loops.size();
+  }
+
   synchronized AddressQueries getAddressQueries() {
     if (addressQueries == null) {
       addressQueries = new AddressQueries(loops.get(0));
@@ -80,28 +92,22 @@ public final class LoopGroup {
 
   synchronized NettyConnection createConnection(
       NettyEventLoop loop, NodeAddress address, Handshake handshake) {
-    boolean isPerLoop = handshake.purpose() == Handshake.Purpose.REPLICATION;
     SocketKey key =
         new SocketKey(
             handshake.isFromSession()
                 ? proxiesByClusterId.getOrDefault(handshake.clusterId(), address)
                 : address,
             handshake.purpose(),
-            isPerLoop
-                ? handshake.sourceEndpoint()
-                : Endpoints.getNodeId(handshake.sourceEndpoint()),
-            isPerLoop ? handshake.targetEndpoint() : Endpoints.NONE,
-            handshake.isAdministrative());
+            Endpoints.getNodeId(handshake.sourceEndpoint()),
+            handshake.isAdministrative(),
+            handshake.assertedOrigin() != null);
     OpenedSocket existing = sockets.get(key);
     NettyConnection connection =
         existing == null ? null : existing.tryCreateConnection(loop, handshake);
     if (connection == null) {
       OpenedSocket socket =
           new OpenedSocket(
-              isPerLoop ? loop : selectOwner(loops),
-              key.address(),
-              handshake,
-              closed -> sockets.remove(key, closed));
+              selectOwner(loops), key.address(), handshake, closed -> sockets.remove(key, closed));
       sockets.put(key, socket);
       connection = Objects.requireNonNull(socket.tryCreateConnection(loop, handshake));
       socket.loop.execute(socket::startConnecting);

@@ -74,8 +74,8 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
     }
     return switch (handshake.purpose()) {
       case REQUESTS -> SocketOutput.Batching.UNTIL_COMPLETE;
-      case REPLICATION, CONTROL, BOOTSTRAP, GOSSIP, TIME, INITIALIZATION ->
-          SocketOutput.Batching.NONE;
+      case REPLICATION -> SocketOutput.Batching.PER_ROUND;
+      case CONTROL, BOOTSTRAP, GOSSIP, TIME, INITIALIZATION -> SocketOutput.Batching.NONE;
     };
   }
 
@@ -109,7 +109,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   }
 
   final synchronized void addConnection(int connectionId, NettyConnection connection) {
-    routesById.put(connectionId, loop.handoff.createRoute(connection));
+    routesById.put(connectionId, loop.handoff.createRoute(connection, isUrgent));
   }
 
   /** Called once for each connection, on its own loop. */
@@ -171,7 +171,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
     output.writePendingBytes(loop);
     if (isUrgent) {
       try {
-        loop.getIoHandler().addUrgentChannel(getChannel());
+        loop.getMovableLoop().addUrgentChannel(getChannel());
       } catch (Exception exception) {
         failWithError(exception);
       }
@@ -233,7 +233,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
       }
       ChunkHandoff.Route route = routeChunk(type, connectionId, frame);
       if (route != null) {
-        loop.handoff.addChunk(route, type, input.getArray(), offset, length, isUrgent);
+        loop.handoff.addChunk(route, type, input.getArray(), offset, length);
       }
     }
     input.discardConsumedBytes();

@@ -9,11 +9,8 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.tls.TlsDirectory;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.Future;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -22,11 +19,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -34,11 +31,12 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks, timers and socket I/O, on one thread or on a {@link SessionIoLoop}. Each iteration
- * handles socket input, then due timers, then tasks, and then passes the connections' frames to the
- * {@link WriteScheduler}.
+ * Runs tasks, timers and socket I/O, on a {@link MovableIoLoop} or a {@link SessionIoLoop}. Each
+ * iteration handles socket input, then due timers, then tasks, and then passes the connections'
+ * frames to the {@link WriteScheduler}.
  *
- * <p>The clocks, the counters, {@link #execute} and {@link #close} may be used on any thread.
+ * <p>The monotonic and the wall clock, the counters, {@link #execute} and {@link #close} may be
+ * used on any thread.
  */
 public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable {
   /** How long tasks that were submitted by other tasks may delay socket I/O. */
@@ -46,17 +44,6 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - 1;
   public static final long CLOSE_TIMEOUT_SECONDS = 10;
-
-  /** The queues of a Netty loop. Times are those of its ticker. */
-  interface TaskSource {
-    long getTimeNanos();
-
-    @Nullable Runnable pollDueTimer(long nowNanos);
-
-    int countTasks();
-
-    @Nullable Runnable pollNextTask();
-  }
 
   private final Consumer<Throwable> fatalErrorHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -67,12 +54,13 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   final LargeFrameBudget largeFrameBudget = new LargeFrameBudget(this);
   final IncompleteFrameBudget incompleteFrameBudget = new IncompleteFrameBudget();
   final ChunkHandoff handoff = new ChunkHandoff(this);
-  final RequestPoller poller = new RequestPoller(this, this::pollRequestsIfDue);
+  final RequestPoller poller = new RequestPoller(this);
   final LoopGroup group;
   final WriteScheduler writeScheduler;
   final BufferPool bufferPool = new BufferPool(this);
   final @Nullable TlsHandshaker tlsHandshaker;
-  private final IoEventLoop ioLoop;
+  private final AbstractIoLoop ioLoop;
+  private final ThreadCpuClock cpuClock = new ThreadCpuClock();
   private IntSupplier pendingRequestCount = () -> 0;
   private final IterationPacer pacer = new IterationPacer(() -> pendingRequestCount.getAsInt());
   private long pauseEndNanos;
@@ -109,7 +97,15 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       boolean isDaemon,
       @Nullable TlsDirectory tls,
       Consumer<Throwable> fatalErrorHandler) {
-    this(group, threadName, tls, fatalErrorHandler, loop -> loop.new IoLoop(threadName, isDaemon));
+    this(
+        group,
+        threadName,
+        tls,
+        fatalErrorHandler,
+        loop -> new MovableIoLoop(loop, threadName, isDaemon));
+    LoopWorker worker = getMovableLoop().homeWorker;
+    group.balancer.addWorker(worker);
+    worker.startThread();
   }
 
   private NettyEventLoop(
@@ -117,7 +113,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       String threadName,
       @Nullable TlsDirectory tls,
       Consumer<Throwable> fatalErrorHandler,
-      Function<NettyEventLoop, IoEventLoop> ioLoopFactory) {
+      Function<NettyEventLoop, AbstractIoLoop> ioLoopFactory) {
     this.fatalErrorHandler = fatalErrorHandler;
     this.ioLoop = ioLoopFactory.apply(this);
     this.tlsHandshaker =
@@ -158,8 +154,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   @Override
   public long getCpuNanos() {
-    ThreadMXBean threads = ThreadBeanHolder.BEAN;
-    return threads.isCurrentThreadCpuTimeSupported() ? threads.getCurrentThreadCpuTime() : 0;
+    return cpuClock.getCpuNanos();
   }
 
   @Override
@@ -177,9 +172,6 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   public void execute(Runnable task) {
     try {
       ioLoop.execute(task);
-      if (ioLoop instanceof IoLoop threadLoop) {
-        threadLoop.getLock().recordTask();
-      }
     } catch (RejectedExecutionException exception) {
       if (!ioLoop.isShutdown()) {
         throw exception;
@@ -232,34 +224,13 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     pendingRequestCount = newPendingRequestCount;
   }
 
-  /** Enables {@link #tryRunInline}. Called on the loop, before its first connection. */
-  public void enableInlineTasks() {
-    ((IoLoop) ioLoop).getLock().enableLock();
-  }
-
   /**
-   * If the loop is idle, runs {@code task} on the calling thread as if it were the loop's, and
-   * writes the frames that it has sent. This saves the loop's wake-up. {@code task} must not block,
-   * and {@link #isLoopThread} is false during it. Returns false if it has not run, and otherwise
-   * its result.
+   * Runs a blocking {@code task} that is expected to be brief, and that must not use the loop's
+   * state. If no loop of the group has rounds and one thread runs them all, that thread runs it
+   * after the present iteration, which saves two wake-ups. Otherwise {@code fallback} runs it.
    */
-  public boolean tryRunInline(BooleanSupplier task) {
-    LockingIoHandler lock = ((IoLoop) ioLoop).getLock();
-    // A loop that defers requests is busy, and its state is in the cache of its own core.
-    if (poller.isDeferring() || !lock.tryLock()) {
-      return false;
-    }
-    try {
-      if (!task.getAsBoolean()) {
-        return false;
-      }
-      writeScheduler.flushConnections();
-    } catch (Throwable error) {
-      execute(() -> reportFatalError(error));
-    } finally {
-      lock.unlock();
-    }
-    return true;
+  public void executeBlocking(Runnable task, Executor fallback) {
+    getMovableLoop().getWorker().addBlockingCall(task, fallback);
   }
 
   /** Sets {@link Handshake#isAdministrative} for all later connections. */
@@ -310,8 +281,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     return ioLoop;
   }
 
-  DeferringIoHandler getIoHandler() {
-    return ((IoLoop) ioLoop).getIoHandler();
+  MovableIoLoop getMovableLoop() {
+    return (MovableIoLoop) ioLoop;
   }
 
   boolean usesEpoll() {
@@ -384,24 +355,30 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     }
   }
 
-  /** Finishes an iteration after its input. */
-  void runTasksAndWrites(TaskSource source, boolean mayPace) {
-    long iterationStartNanos = startBusyPeriod();
+  /** Continues an iteration that began at {@code iterationStartNanos}, after its input. */
+  void runTasks(long iterationStartNanos) {
+    busyStartNanos = iterationStartNanos;
     handoff.notifyTargets();
     // Read before the poll, so that a timer at the end of a deferral runs after its last poll.
-    long startNanos = source.getTimeNanos();
+    long timerNanos = ioLoop.getTimeNanos();
     pollRequestsIfDue();
-    for (Runnable timer; (timer = source.pollDueTimer(startNanos)) != null; ) {
+    for (Runnable timer; (timer = ioLoop.pollDueTimer(timerNanos)) != null; ) {
       timer.run();
     }
     // All tasks that are queued now run, so that input cannot add tasks faster than they finish.
-    int requiredCount = source.countTasks();
-    for (Runnable task; (task = source.pollNextTask()) != null; ) {
+    int requiredCount = ioLoop.countTasks();
+    long startNanos = requiredCount == 0 ? 0 : ioLoop.getTimeNanos();
+    for (Runnable task; (task = ioLoop.pollNextTask()) != null; ) {
       runGuardedTask(task);
-      if (--requiredCount <= 0 && source.getTimeNanos() - startNanos >= TASK_QUANTUM_NANOS) {
+      if (--requiredCount <= 0 && ioLoop.getTimeNanos() - startNanos >= TASK_QUANTUM_NANOS) {
         break;
       }
     }
+  }
+
+  /** Writes the frames of the iteration, and returns the time of its end. */
+  long finishIteration(boolean mayPace) {
+    long iterationStartNanos = busyStartNanos;
     int writeCount = 0;
     if (!mayPace
         || pacer.isWriteDue(iterationStartNanos)
@@ -418,6 +395,13 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     busyStartNanos = 0;
     pauseEndNanos =
         endNanos + (mayPace ? pacer.finishIteration(writeCount, pauseEndNanos, endNanos) : 0);
+    return endNanos;
+  }
+
+  /** Blocks the thread of a busy client or proxy, so that its input shares wake-ups. */
+  void pauseAfterIteration(long iterationNanos) {
+    LockSupport.parkNanos(pauseEndNanos - getMonotonicNanos());
+    writeScheduler.pauseUntilNextPoll(iterationNanos);
   }
 
   void runGuardedTask(Runnable task) {
@@ -425,70 +409,6 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       task.run();
     } catch (Throwable error) {
       reportFatalError(error);
-    }
-  }
-
-  /** A class of its own, so that clients never load the management classes. */
-  private static final class ThreadBeanHolder {
-    static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
-  }
-
-  /** Replaces Netty's task phase, which swallows exceptions and may delay I/O for a second. */
-  private final class IoLoop extends DrainingIoLoop implements TaskSource {
-    IoLoop(String threadName, boolean isDaemon) {
-      super(
-          threadName,
-          isDaemon,
-          executor -> new LockingIoHandler(new DeferringIoHandler(executor, poller)));
-    }
-
-    DeferringIoHandler getIoHandler() {
-      return (DeferringIoHandler) getLock().getDelegate();
-    }
-
-    LockingIoHandler getLock() {
-      return (LockingIoHandler) ioHandler();
-    }
-
-    /** Netty asks whether a timer of another thread, here of an inline task, needs a wake-up. */
-    @Override
-    protected boolean beforeScheduledTaskSubmitted(long deadlineNanos) {
-      return getLock().recordTimer(deadlineNanos);
-    }
-
-    @Override
-    protected boolean afterScheduledTaskSubmitted(long deadlineNanos) {
-      return false;
-    }
-
-    @Override
-    protected boolean runAllTasks(long ignoredTimeoutNanos) {
-      long iterationStartNanos = startBusyPeriod();
-      runTasksAndWrites(this, /* mayPace= */ true);
-      afterRunningAllTasks();
-      LockSupport.parkNanos(pauseEndNanos - getMonotonicNanos());
-      writeScheduler.pauseUntilNextPoll(getMonotonicNanos() - iterationStartNanos);
-      return true;
-    }
-
-    @Override
-    public long getTimeNanos() {
-      return ticker().nanoTime();
-    }
-
-    @Override
-    public @Nullable Runnable pollDueTimer(long nowNanos) {
-      return pollScheduledTask(nowNanos);
-    }
-
-    @Override
-    public int countTasks() {
-      return pendingTasks();
-    }
-
-    @Override
-    public @Nullable Runnable pollNextTask() {
-      return pollTask();
     }
   }
 }

@@ -100,7 +100,7 @@ final class OutputSource extends ReplyBarrier.Party {
           case NONE -> true;
           case UNTIL_COMPLETE ->
               output.updateParty(this, hasAppended, pendingConnectionCount > 0) || isUrgent;
-          case UNTIL_FLUSHED -> isUrgent;
+          case PER_ROUND, UNTIL_FLUSHED -> isUrgent;
           case PER_PASS -> false;
         };
     isChanged = false;

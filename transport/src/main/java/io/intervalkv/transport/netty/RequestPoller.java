@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a loop handles requests while {@link EventLoop#deferRequests} keeps them from waking
- * it. Confined to the loop, apart from {@link #isDeferring}. See journal/request-polling.md.
+ * it. Confined to the loop, apart from {@link #isDeferring} and {@link #getUnfinishedRoundNanos}.
+ * See journal/request-polling.md.
  */
 final class RequestPoller {
   static final long INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
@@ -16,13 +17,15 @@ final class RequestPoller {
   /** Bounds the time between two polls, however distant the deadline is. */
   private static final int MAX_SKIPPED_POLL_COUNT = 3;
 
+  private static final long RECENT_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final EventLoop loop;
-  private final Runnable timerTask;
 
   /** Cleared before the last poll, so a chunk is either seen by that poll or wakes the loop. */
   private volatile boolean isDeferring;
 
-  private long deadlineNanos;
+  private volatile long unfinishedRoundNanos = Long.MAX_VALUE;
+  private long deadlineNanos = -RECENT_ROUND_NANOS;
   private long nextPollNanos;
 
   /** The loop's busy time at the start of the latest deferral. */
@@ -31,17 +34,30 @@ final class RequestPoller {
   /** Bounds the polls before the one at the deadline. */
   private long maxEarlyPollCount;
 
-  /**
-   * @param timerTask must call {@link #tryStartPoll} too, because Netty runs an overdue timer of an
-   *     inline task from its task queue, after the iteration's own call
-   */
-  RequestPoller(EventLoop loop, Runnable timerTask) {
+  RequestPoller(EventLoop loop) {
     this.loop = loop;
-    this.timerTask = timerTask;
   }
 
   boolean isDeferring() {
     return isDeferring;
+  }
+
+  /** Returns whether the loop has lately declared a deadline, as each round of its leaders does. */
+  boolean hasRecentRound() {
+    return loop.getMonotonicNanos() - deadlineNanos < RECENT_ROUND_NANOS;
+  }
+
+  /** Returns the deadline of the deferral whose last iteration has not ended, or the maximum. */
+  long getUnfinishedRoundNanos() {
+    return unfinishedRoundNanos;
+  }
+
+  /** Called in each iteration, once its frames have reached their sockets' outputs. */
+  void publishRound() {
+    long roundNanos = isDeferring ? deadlineNanos : Long.MAX_VALUE;
+    if (roundNanos != unfinishedRoundNanos) {
+      unfinishedRoundNanos = roundNanos;
+    }
   }
 
   void deferRequests(long newDeadlineNanos) {
@@ -80,6 +96,7 @@ final class RequestPoller {
     long skippedCount =
         Math.min(MAX_SKIPPED_POLL_COUNT, Math.max(0, intervalCount - maxEarlyPollCount));
     nextPollNanos = deadlineNanos - (intervalCount - skippedCount) * INTERVAL_NANOS;
-    loop.schedule(nextPollNanos - nowNanos, timerTask);
+    // The timer only causes an iteration.
+    loop.schedule(nextPollNanos - nowNanos, () -> {});
   }
 }

@@ -1,27 +1,18 @@
 package io.intervalkv.transport.netty;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.DefaultChannelPromise;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.nio.NioIoHandle;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.AbstractScheduledEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
-import io.netty.util.concurrent.GlobalEventExecutor;
-import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinWorkerThread;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -31,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The Netty loop of a session. It belongs to no fixed thread: {@link LoopThreads} lets a blocking
  * caller or the background thread run each iteration, one at a time.
  */
-public final class SessionIoLoop extends AbstractScheduledEventExecutor implements IoEventLoop {
+public final class SessionIoLoop extends AbstractIoLoop {
   /** Covers a handshake or a graceful close, whose input answers no request. */
   private static final long CHANNEL_CHANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -46,15 +37,11 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
 
   private final NettyEventLoop loop;
   private final ChannelSelector selector = new ChannelSelector();
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
-  private final Promise<Void> termination = GlobalEventExecutor.INSTANCE.newPromise();
   private final Iterations iterations = new Iterations();
   private final Thread backgroundThread;
   private final LoopThreads threads;
   private volatile boolean isBusy;
-  private volatile boolean isShuttingDown;
-  private volatile boolean isShutdown;
 
   SessionIoLoop(NettyEventLoop loop, String threadName) {
     this.loop = loop;
@@ -108,11 +95,11 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
   }
 
   private void runBackgroundThread() {
-    while (!isShuttingDown || !threads.tryExcludeCallers()) {
+    while (!isShuttingDown() || !threads.tryExcludeCallers()) {
       loop.runGuardedTask(threads::runBackgroundStep);
     }
     try {
-      isShutdown = true;
+      rejectLaterTasks();
       while (iterations.hasTasks()) {
         iterations.runIteration(List.of());
       }
@@ -121,18 +108,20 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
     } catch (Exception exception) {
       loop.reportFatalError(exception);
     } finally {
-      termination.setSuccess(null);
+      completeTermination();
       // Last, because it waits for a virtual poller, which may have no carrier.
       ChannelSelector.closeSelector(selector.getSelector());
     }
   }
 
   @Override
-  public void execute(Runnable task) {
-    tasks.add(task);
-    if (isShutdown && tasks.remove(task)) {
-      throw new RejectedExecutionException("the event loop has terminated");
-    }
+  void handleNewTask() {
+    threads.handleNewTask();
+  }
+
+  @Override
+  void handleShutdownRequest() {
+    backgroundTasks.add(() -> {});
     threads.handleNewTask();
   }
 
@@ -151,25 +140,6 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
   }
 
   @Override
-  @SuppressWarnings("deprecation") // Netty has no other way to register a channel.
-  public ChannelFuture register(Channel channel) {
-    return register(channel, new DefaultChannelPromise(channel, this));
-  }
-
-  @Override
-  @SuppressWarnings("deprecation") // The inherited method would call itself.
-  public ChannelFuture register(ChannelPromise promise) {
-    return register(promise.channel(), promise);
-  }
-
-  @Override
-  @SuppressWarnings("deprecation") // The interface requires it.
-  public ChannelFuture register(Channel channel, ChannelPromise promise) {
-    channel.unsafe().register(this, promise);
-    return promise;
-  }
-
-  @Override
   public boolean isCompatible(Class<? extends IoHandle> handleType) {
     return NioIoHandle.class.isAssignableFrom(handleType);
   }
@@ -179,74 +149,23 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
     return handlerType == NioIoHandler.class;
   }
 
-  @Override
-  public IoEventLoop next() {
-    return this;
-  }
-
-  @Override
-  public IoEventLoop parent() {
-    return this;
-  }
-
-  @Override
-  public Future<?> shutdownGracefully(long quietPeriod, long timeout, TimeUnit unit) {
-    shutdown();
-    return termination;
-  }
-
-  @Override
-  @SuppressWarnings("deprecation") // The interface requires it.
-  public void shutdown() {
-    if (!isShuttingDown) {
-      isShuttingDown = true;
-      backgroundTasks.add(() -> {});
-      threads.handleNewTask();
-    }
-  }
-
-  @Override
-  public Future<?> terminationFuture() {
-    return termination;
-  }
-
-  @Override
-  public boolean isShuttingDown() {
-    return isShuttingDown;
-  }
-
-  @Override
-  public boolean isShutdown() {
-    return isShutdown;
-  }
-
-  @Override
-  public boolean isTerminated() {
-    return termination.isDone();
-  }
-
-  @Override
-  public boolean awaitTermination(long timeout, TimeUnit unit) throws InterruptedException {
-    return termination.await(timeout, unit);
-  }
-
-  private final class Iterations implements LoopThreads.Work, NettyEventLoop.TaskSource {
+  private final class Iterations implements LoopThreads.Work {
     private long channelChangeCount;
     private long channelChangeEndNanos;
 
     @Override
     public long getTimeNanos() {
-      return ticker().nanoTime();
+      return SessionIoLoop.this.getTimeNanos();
     }
 
     @Override
     public boolean hasTasks() {
-      return !tasks.isEmpty() || !backgroundTasks.isEmpty();
+      return hasQueuedTasks() || !backgroundTasks.isEmpty();
     }
 
     @Override
     public boolean isBackgroundThreadRequired() {
-      return isBusy || isShuttingDown || !backgroundTasks.isEmpty();
+      return isBusy || isShuttingDown() || !backgroundTasks.isEmpty();
     }
 
     @Override
@@ -256,11 +175,12 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
         loop.runGuardedTask(task);
       }
       ChannelSelector.dispatchEvents(events);
-      loop.runTasksAndWrites(this, /* mayPace= */ isBackground);
+      loop.runTasks(loop.startBusyPeriod());
+      loop.finishIteration(/* mayPace= */ isBackground);
       long pauseNanos = loop.getPauseEndNanos() - loop.getMonotonicNanos();
       isBusy = loop.getPendingRequestCount() >= MIN_BUSY_REQUEST_COUNT;
       // The thread stays the runner, so that neither replies nor new calls wake anybody.
-      while (pauseNanos > 0 && !isShutdown && !Thread.interrupted()) {
+      while (pauseNanos > 0 && !isShutdown() && !Thread.interrupted()) {
         LockSupport.parkNanos(pauseNanos);
         pauseNanos = loop.getPauseEndNanos() - loop.getMonotonicNanos();
       }
@@ -268,8 +188,7 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
 
     @Override
     public long getFirstTimerNanos() {
-      long deadlineNanos = nextScheduledTaskDeadlineNanos();
-      return deadlineNanos == -1 ? Long.MAX_VALUE : deadlineNanos;
+      return getFirstTimerDeadlineNanos();
     }
 
     @Override
@@ -279,21 +198,6 @@ public final class SessionIoLoop extends AbstractScheduledEventExecutor implemen
         channelChangeEndNanos = getTimeNanos() + CHANNEL_CHANGE_NANOS;
       }
       return loop.getPendingRequestCount() > 0 || getTimeNanos() < channelChangeEndNanos;
-    }
-
-    @Override
-    public @Nullable Runnable pollDueTimer(long nowNanos) {
-      return pollScheduledTask(nowNanos);
-    }
-
-    @Override
-    public int countTasks() {
-      return tasks.size();
-    }
-
-    @Override
-    public @Nullable Runnable pollNextTask() {
-      return tasks.poll();
     }
   }
 }

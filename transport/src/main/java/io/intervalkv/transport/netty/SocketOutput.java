@@ -40,6 +40,8 @@ final class SocketOutput {
     NONE,
     /** The {@link ReplyBarrier}. */
     UNTIL_COMPLETE,
+    /** The loops that are in a round. See {@link RoundWrites}. */
+    PER_ROUND,
     /** A call of {@link NettyConnection#flush}. */
     UNTIL_FLUSHED,
     /** The frames of a proxy's other sessions. */
@@ -211,7 +213,6 @@ final class SocketOutput {
         return;
       }
     }
-    // Not from an inline task, whose write Netty would queue and let a later one overtake.
     if (owner.isLoopThread()) {
       writeToPipeline();
     } else {

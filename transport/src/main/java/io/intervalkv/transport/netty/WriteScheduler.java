@@ -54,6 +54,8 @@ final class WriteScheduler {
   private final LoopGroup group;
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
   private final ArrayDeque<OutputSource> changedSources = new ArrayDeque<>();
+  private final ArrayDeque<SocketOutput> dueOutputs = new ArrayDeque<>();
+  private final ArrayDeque<SocketOutput> incompleteOutputs = new ArrayDeque<>();
   private final PriorityQueue<DelayedWrite> delayedWrites =
       new PriorityQueue<>(Comparator.comparingLong(write -> write.deadlineNanos));
   private EventLoop.@Nullable Timer timer;
@@ -86,19 +88,40 @@ final class WriteScheduler {
     return !unflushedConnections.isEmpty() || !changedSources.isEmpty();
   }
 
-  /** Passes the frames of all connections to their sockets, and returns the count of writes. */
-  int flushConnections() {
-    long initialWriteCount = loop.getSocketWriteCount();
-    long nowNanos = loop.getMonotonicNanos();
-    updateWindow(nowNanos);
+  /** Passes the frames of all connections to the outputs of their sockets. */
+  void publishOutput() {
     for (NettyConnection connection; (connection = unflushedConnections.poll()) != null; ) {
       connection.flushFrames();
     }
     for (OutputSource source; (source = changedSources.poll()) != null; ) {
       SocketOutput output = source.output;
       boolean isDue = source.publishChanges();
+      (isDue ? dueOutputs : incompleteOutputs).add(output);
+      if (!isDue && output.batching == SocketOutput.Batching.PER_ROUND) {
+        group.roundWrites.addOutput(output);
+      }
+    }
+    loop.poller.publishRound();
+  }
+
+  /** Writes the sockets that wait for no further frames. Those of peers are first. */
+  void writeDueOutput() {
+    group.roundWrites.writeIfComplete(loop);
+    for (SocketOutput output; (output = dueOutputs.poll()) != null; ) {
+      output.writePendingBytes(loop);
+    }
+  }
+
+  /** Writes or schedules the frames of all connections, and returns the count of writes. */
+  int flushConnections() {
+    long initialWriteCount = loop.getSocketWriteCount();
+    long nowNanos = loop.getMonotonicNanos();
+    updateWindow(nowNanos);
+    publishOutput();
+    writeDueOutput();
+    for (SocketOutput output; (output = incompleteOutputs.poll()) != null; ) {
       long delayNanos = computeDelayNanos(output.batching, nowNanos);
-      if (delayNanos <= 0 || isDue) {
+      if (delayNanos <= 0) {
         output.writePendingBytes(loop);
       } else {
         DelayedWrite write = output.delayWrite(nowNanos + delayNanos);
@@ -130,6 +153,7 @@ final class WriteScheduler {
   private long computeDelayNanos(SocketOutput.Batching batching, long nowNanos) {
     return switch (batching) {
       case NONE -> 0;
+      case PER_ROUND -> RoundWrites.MAX_DELAY_NANOS;
       case UNTIL_COMPLETE ->
           Math.max(
               group.minWriteDelayNanos,

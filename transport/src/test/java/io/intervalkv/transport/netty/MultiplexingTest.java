@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.transport.Acceptor;
@@ -26,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -101,8 +103,29 @@ class MultiplexingTest {
     for (Map.Entry<Client, byte[]> sent : sentFrames) {
       assertThat(Arrays.mismatch(sent.getKey().frames.take(), sent.getValue())).isEqualTo(-1);
     }
-    assertThat(Set.copyOf(sessionIds))
-        .hasSize(purpose == Handshake.Purpose.REPLICATION ? clients.size() : 1);
+    assertThat(Set.copyOf(sessionIds)).hasSize(1);
+  }
+
+  @Test
+  void pacesForwardedConnectionsBesideAConnectionOfTheProxyItself() {
+    NettyEventLoop loop = clientLoops.get(0);
+    NodeAddress address = new NodeAddress("127.0.0.1", server.getPort());
+    Function<RequestOrigin, SocketOutput.Batching> connectAndGetBatching =
+        origin -> {
+          Handshake handshake =
+              new Handshake(
+                  Handshake.Purpose.REQUESTS, 0, Endpoints.NONE, Endpoints.NONE, false, origin);
+          return loop.group.createConnection(loop, address, handshake).socket.output.batching;
+        };
+    assertThat(
+            CompletableFuture.supplyAsync(() -> connectAndGetBatching.apply(null), loop::execute)
+                .join())
+        .isNotEqualTo(SocketOutput.Batching.PER_PASS);
+    RequestOrigin session = RequestOrigin.createUnauthenticated(7);
+    assertThat(
+            CompletableFuture.supplyAsync(() -> connectAndGetBatching.apply(session), loop::execute)
+                .join())
+        .isEqualTo(SocketOutput.Batching.PER_PASS);
   }
 
   @Test

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class RequestPollerTest {
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final RequestPoller poller = new RequestPoller(loop, () -> {});
+  private final RequestPoller poller = new RequestPoller(loop);
 
   @Test
   void pollsAtWholeIntervalsBeforeTheDeadline() {

@@ -1,0 +1,65 @@
+package io.intervalkv.server.replica;
+
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.RaftReplica;
+import io.intervalkv.raft.RaftRole;
+
+/**
+ * Keeps the entries that one replica applies from delaying more urgent work of its loop. A follower
+ * applies them after it has synced and acknowledged the new ones, because only that is on the path
+ * of a commit. See journal/rounds.md.
+ */
+final class ApplyPacer {
+  /** A replica yields to the loop after applying this much, so that a replay delays no ping. */
+  private static final int QUANTUM_BYTES = 256 << 10;
+
+  private final EventLoop loop;
+  private final RaftReplica raft;
+  private long quantumBytes;
+
+  /** A follower applies the entries through this index without a further delay. */
+  private long releasedIndex;
+
+  private boolean isReleaseScheduled;
+
+  ApplyPacer(EventLoop loop, RaftReplica raft) {
+    this.loop = loop;
+    this.raft = raft;
+  }
+
+  /** Returns whether {@code entry} may be applied now. If not, Raft offers it again. */
+  boolean admitEntry(LogEntry entry) {
+    if (raft.getRole() != RaftRole.FOLLOWER || entry.index() <= releasedIndex) {
+      return quantumBytes < QUANTUM_BYTES;
+    }
+    if (!isReleaseScheduled && raft.getDurableIndex() >= raft.getLastIndex()) {
+      isReleaseScheduled = true;
+      // A timer runs after the socket writes of this iteration, which a task does not.
+      loop.schedule(
+          0,
+          () -> {
+            isReleaseScheduled = false;
+            releaseCommittedEntries();
+            raft.resumeApplying();
+          });
+    }
+    return false;
+  }
+
+  /** Also called in each tick, so that a log that is never completely synced delays no entry. */
+  void releaseCommittedEntries() {
+    releasedIndex = raft.getCommitIndex();
+  }
+
+  void recordAppliedEntry(LogEntry entry) {
+    quantumBytes += entry.payload().length;
+    if (quantumBytes >= QUANTUM_BYTES) {
+      loop.execute(
+          () -> {
+            quantumBytes = 0;
+            raft.resumeApplying();
+          });
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.intervalkv.transport.netty;
+
+import io.netty.channel.IoHandlerContext;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import io.netty.util.concurrent.Ticker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+
+/**
+ * Runs the iterations of any number of loops on one thread. They share each wake-up and each socket
+ * write, and pass input to each other without a queue. Each loop has a worker of its own, which
+ * sleeps while the {@link LoopBalancer} lets another one run that loop. See journal/rounds.md.
+ */
+final class LoopWorker implements ThreadAwareExecutor {
+  /** More syncs in series take longer than a handoff to other threads. */
+  private static final int MAX_INLINE_CALL_COUNT = 2;
+
+  private record BlockingCall(Runnable task, Executor fallback) {}
+
+  final DeferringIoHandler ioHandler;
+  final WorkerLoad load = new WorkerLoad();
+
+  private final MovableIoLoop homeLoop;
+  private final WorkerThreads threads;
+  private final WaitContext waitContext = new WaitContext();
+  private final List<MovableIoLoop> loops = new ArrayList<>();
+  private final Queue<MovableIoLoop> arrivingLoops = new ConcurrentLinkedQueue<>();
+  private final Queue<BlockingCall> blockingCalls = new ArrayDeque<>();
+
+  /** Guarded by this. */
+  private boolean isClosed;
+
+  LoopWorker(MovableIoLoop homeLoop, String threadName, boolean isDaemon) {
+    this.homeLoop = homeLoop;
+    this.threads = new WorkerThreads(threadName, isDaemon, this::runStep);
+    this.ioHandler = new DeferringIoHandler(this);
+  }
+
+  void startThread() {
+    arrivingLoops.add(homeLoop);
+    threads.startThread();
+  }
+
+  /** Called on any thread. */
+  void wakeUp() {
+    ioHandler.wakeUp();
+  }
+
+  @Override
+  public boolean isExecutorThread(Thread thread) {
+    return threads.isRunner(thread);
+  }
+
+  /** Netty's handlers call this only from other threads, which use no registration. */
+  @Override
+  public void execute(Runnable task) {
+    homeLoop.execute(task);
+  }
+
+  /** See {@link NettyEventLoop#executeBlocking}. */
+  void addBlockingCall(Runnable task, Executor fallback) {
+    if (mayBlock()) {
+      blockingCalls.add(new BlockingCall(task, fallback));
+    } else {
+      fallback.execute(task);
+    }
+  }
+
+  /** The input of a worker that runs a whole follower can wait, because it needs a sync too. */
+  private boolean mayBlock() {
+    if (loops.size() < homeLoop.loop.group.getLoopCount()) {
+      return false;
+    }
+    for (MovableIoLoop ioLoop : loops) {
+      if (ioLoop.loop.poller.hasRecentRound()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void runStep() {
+    try {
+      if (!blockingCalls.isEmpty()) {
+        runBlockingCall();
+      } else if (loops.contains(homeLoop) && homeLoop.isShuttingDown()) {
+        terminate();
+      } else {
+        moveLoops();
+        ioHandler.handleInput(waitContext, isDeferring());
+        runIteration();
+      }
+    } catch (Throwable error) {
+      homeLoop.loop.reportFatalError(error);
+    }
+  }
+
+  private void runBlockingCall() {
+    if (blockingCalls.size() > MAX_INLINE_CALL_COUNT || !threads.prepareStandby()) {
+      for (BlockingCall call; (call = blockingCalls.poll()) != null; ) {
+        call.fallback().execute(call.task());
+      }
+    } else {
+      threads.runBlockingCall(blockingCalls.remove().task());
+    }
+  }
+
+  private boolean isDeferring() {
+    for (MovableIoLoop ioLoop : loops) {
+      if (ioLoop.loop.poller.isDeferring()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** All loops finish a phase before the next one starts, so that they share the socket writes. */
+  private void runIteration() {
+    if (loops.isEmpty()) {
+      return;
+    }
+    long startNanos = Long.MAX_VALUE;
+    for (MovableIoLoop ioLoop : loops) {
+      startNanos = Math.min(startNanos, ioLoop.loop.startBusyPeriod());
+    }
+    for (MovableIoLoop ioLoop : loops) {
+      ioLoop.loop.runTasks(startNanos);
+    }
+    if (loops.size() > 1) {
+      loops.forEach(ioLoop -> ioLoop.loop.writeScheduler.publishOutput());
+      loops.forEach(ioLoop -> ioLoop.loop.writeScheduler.writeDueOutput());
+    }
+    long endNanos = startNanos;
+    for (MovableIoLoop ioLoop : loops) {
+      endNanos = ioLoop.loop.finishIteration(/* mayPace= */ true);
+    }
+    loops.get(0).loop.pauseAfterIteration(endNanos - startNanos);
+    if (homeLoop.loop.group.balancer.isEnabled() && load.recordIteration(startNanos, endNanos)) {
+      balanceLoops();
+    }
+  }
+
+  private void balanceLoops() {
+    LoopWorker target = homeLoop.loop.group.balancer.selectWorker(this, loops.size());
+    if (target == null) {
+      sendGuestsHome();
+    } else if (target != this) {
+      List.copyOf(loops).forEach(ioLoop -> sendLoop(ioLoop, target));
+    }
+  }
+
+  private void moveLoops() {
+    for (MovableIoLoop ioLoop; (ioLoop = arrivingLoops.poll()) != null; ) {
+      loops.add(ioLoop);
+      ioLoop.attachWorker(this);
+    }
+    for (int index = loops.size() - 1; index >= 0; index--) {
+      MovableIoLoop ioLoop = loops.get(index);
+      if (ioLoop != homeLoop && ioLoop.isShuttingDown()) {
+        sendLoop(ioLoop, ioLoop.homeWorker);
+      }
+    }
+  }
+
+  private void sendGuestsHome() {
+    for (MovableIoLoop ioLoop : List.copyOf(loops)) {
+      if (ioLoop != homeLoop) {
+        sendLoop(ioLoop, ioLoop.homeWorker);
+      }
+    }
+  }
+
+  private void sendLoop(MovableIoLoop ioLoop, LoopWorker target) {
+    loops.remove(ioLoop);
+    ioLoop.detachWorker();
+    // A worker closes only while it has its own loop.
+    if (!target.tryAddLoop(ioLoop)) {
+      ioLoop.homeWorker.tryAddLoop(ioLoop);
+    }
+  }
+
+  private synchronized boolean tryAddLoop(MovableIoLoop ioLoop) {
+    if (!isClosed) {
+      arrivingLoops.add(ioLoop);
+      wakeUp();
+    }
+    return !isClosed;
+  }
+
+  private void terminate() {
+    synchronized (this) {
+      isClosed = true;
+    }
+    try {
+      moveLoops();
+      sendGuestsHome();
+      homeLoop.closeChannels();
+      homeLoop.rejectLaterTasks();
+      while (homeLoop.hasQueuedTasks()) {
+        runIteration();
+      }
+      blockingCalls.forEach(call -> call.fallback().execute(call.task()));
+      homeLoop.discardTimers();
+      homeLoop.closeChannels();
+    } finally {
+      threads.stopThreads();
+      ioHandler.close();
+      homeLoop.completeTermination();
+    }
+  }
+
+  /** Tells Netty's handlers for how long they may wait. */
+  private final class WaitContext implements IoHandlerContext {
+    @Override
+    public boolean canBlock() {
+      for (MovableIoLoop ioLoop : loops) {
+        if (ioLoop.hasQueuedTasks() || ioLoop.isShuttingDown()) {
+          return false;
+        }
+      }
+      return arrivingLoops.isEmpty() && delayNanos(System.nanoTime()) > 0;
+    }
+
+    @Override
+    public long deadlineNanos() {
+      long deadlineNanos = findFirstTimerNanos();
+      return deadlineNanos == Long.MAX_VALUE ? -1 : deadlineNanos;
+    }
+
+    @Override
+    public long delayNanos(long systemNanos) {
+      long nowNanos = systemNanos - Ticker.systemTicker().initialNanoTime();
+      return Math.max(0, findFirstTimerNanos() - nowNanos);
+    }
+
+    private long findFirstTimerNanos() {
+      long deadlineNanos = Long.MAX_VALUE;
+      for (MovableIoLoop ioLoop : loops) {
+        deadlineNanos = Math.min(deadlineNanos, ioLoop.getFirstTimerDeadlineNanos());
+      }
+      return deadlineNanos;
+    }
+  }
+}
