@@ -101,7 +101,7 @@ raised a threshold to the lowest admitted priority, and only stalls above 40 ms 
 `SaturationDetector` now decides when throttling starts, in nodes, proxies and sessions. The controllers are unchanged once it has.
 
 - **A loop** is saturated if its delay exceeds the time for which its thread did not run since the queue was last short. That is the delay that the queue would have had without stalls.
-- **A session** has no CPU clock, because its loop moves between threads. The first long iteration counts as a stall, and a longer one after it as saturation.
+- **A session** has no CPU clock, because its loop moves between threads. Its first long delay counts as a stall, and a longer one after it as saturation. See [session-limiter.md](session-limiter.md).
 - **The log** is saturated if the delay of answered prepares keeps rising after its first 96 ms. A log that answers nothing is stalled.
 - **A standing queue** of a loop counts after 500 ms whatever its cause, which covers a fixed concurrency and a machine without idle cores.
 
@@ -128,3 +128,10 @@ What failed:
 
 After a first delay of any length had become a stall, `OverloadTest.keepsGoodputIfTheLoopOfTheSessionIsTheBottleneck` committed nothing in one seed. The session's iterations
 took 21, 62, 154 and 254 ms, but a sample of 1 to 4 ms directly after each ended the backlog, so each counted as a new stall. A session now ignores such brief samples.
+
+## The proven rate
+
+A CPU clock shows only a loop's own stalls, and not on every host. The burst after a stall of the clients, of the network or of another leader looked like an overload.
+But such a burst follows a gap of the same size. So each controller compares the mean request rate of the last 400 ms with the highest one that its resource has recently served without a backlog,
+and counts no delay unless the load exceeds that by an eighth. That also ends a throttling which has cut the load below the proven rate without shortening the delay.
+A queue of three times the target that stands for 500 ms resets the proven rate, because the capacity may have fallen. A shorter standing queue no longer throttles.

@@ -1,7 +1,6 @@
 # One limiter in the session
 
-**This design is built, but not part of the product.** It is commit `82b3aba7`, which is in the history only; `git cherry-pick` applies it. It fails one seed of `GatheredLeadersTest.keepsGoodputOfAllNodesDuringBurst` (2,480 commits, against a limit of 3,840), for a cause that was not found.
-It would replace the two detectors of backlog growth, the backoff groups and the session's threshold of [node-admission.md](node-admission.md). All figures are simulated, unless stated.
+It replaces the two detectors of backlog growth, the backoff groups and the session's threshold of [node-admission.md](node-admission.md). All figures are simulated, unless stated.
 
 ## Problem
 
@@ -34,10 +33,35 @@ The expected failures of `AdmissionTest`, `OutageEndTest`, `BlockingTimeoutTest`
 Real processes, one run each: 200 blocking sessions and a proxy on 4 cores, 3 nodes on 4 others, 4,000/s with a burst of 24,000/s for 5 s. Three consecutive windows of 2 s around the burst had 3,255, 10,205 and 6,765 commits/s
 with an earlier state of this design, and 507, 560 and 1,778 with `678d0f45`. That includes all other changes since the release, so it is not the limiter's own gain. The peak of that set-up was not measured.
 
+## Why the first version failed a burst on gathered leaders
+
+`GatheredLeadersTest.keepsGoodputOfAllNodesDuringBurst` committed 2,480 of the required 3,840 in one seed. The limiter only changed the seed's timing. A trace showed two causes:
+
+| Cause | Change | Seeds without the goodput |
+|---|---|---|
+| | | 2 of 4 |
+| The first threshold came with the second long iteration, after 85 ms. By then the session had sent 230 ms of work, which deposed each leader in turn | Growth by 16 instead of 24 ms counts at once. The [proven rate](node-admission.md#the-proven-rate) now excuses the bursts for which it had been raised | 1 of 12 |
+| A node that had been busy for 90 ms kept a high peak delay for 2 s, so it stayed idle beside a saturated leader of two shards | A saturated leader ignores that peak and the probation if the other node's health is good | 0 of 32 |
+
+Seed 12 still has one transaction of 106 ms in the second after next, against a limit of 100.
+
+## Shedding had been a latch
+
+Any deferral counted toward shedding, and once a session shed, each deferral was a refusal and renewed the shedding. With 60 leading loops, some threshold is nearly always in force.
+Now a wait below 100 ms neither counts nor is refused, and shedding starts only once a call has waited 800 ms.
+
+| Variant | Effect | Correction |
+|---|---|---|
+| Oldest first while shedding | Each admitted transaction had waited 100 ms: 1,489 commits in the last second of a saturated session, against a limit of 1,520 | Newest first while shedding |
+| One queue for the window | After an outage, its backlog of 3,000 preceded the calls for healthy shards, of which 275 were refused | That backlog stays in the queue of its shard |
+| The window for short timeouts grew until commits were late | 888 refusals after the reads beside 8,186 commits | It stops growing when commits have little time |
+| Only a threshold made a commit too late | The window kept the nodes just below their thresholds, and 58 commits ended unknown | A window that limits counts too |
+
+New scans start behind those that a full queue has refused. Before, the first scans of each batch drew high priorities and passed them, and 52 of 2,200 timed out with a mean wait of 6 s.
+
 ## Not built
 
 - The gateway keeps its own bound on calls and its pacing of refusals, in front of the sessions' limiters. It sets no HTTP/2 stream limit.
-- Scans that wait in a node for over half of their timeout still do not run in the order of their age.
 
 ## Cost
 

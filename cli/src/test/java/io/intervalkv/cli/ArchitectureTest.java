@@ -90,7 +90,10 @@ class ArchitectureTest {
 
   /** An override that only passes the application's own asynchronous stage to the JDK. */
   private static boolean isDelegationOfApplicationCall(JavaAccess<?> access) {
-    return access.getOriginOwner().getSimpleName().equals("GuardedFuture")
+    return access
+            .getOriginOwner()
+            .getName()
+            .equals("io.intervalkv.client.internal.future.GuardedFuture")
         && access.getName().endsWith("EitherAsync")
         && access.getName().equals(access.getOrigin().getName());
   }

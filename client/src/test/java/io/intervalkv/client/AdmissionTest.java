@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A session to which the leader of shard 1 has reported a threshold that no priority reaches. */
 class AdmissionTest extends ScriptedSessionFixture {
@@ -296,9 +295,6 @@ class AdmissionTest extends ScriptedSessionFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The last quarter of the timeout is kept for the commit",
-      withExceptions = AssertionError.class)
   void refusesNoWriterOfABulkLoadBeforeItsTimeout() {
     cluster.script = call -> call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
     startLargeWrite();
@@ -435,17 +431,11 @@ class AdmissionTest extends ScriptedSessionFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The gradual return of the waiting retries counts as growth of the backlog",
-      withExceptions = AssertionError.class)
   void refusesNothingOfFixedConcurrencyAfterAnOutage() {
     assertNoRefusalOfFixedConcurrency(/* outageMillis= */ 2500);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "waiting reads leave the backlog, and their successors count as growth",
-      withExceptions = AssertionError.class)
   void refusesNothingOfFixedConcurrencyWhoseReadsWaitedForAPausedNode() {
     for (int index = 0; index < 1000; index++) {
       runTransactionsRepeatedly(/* outageEndNanos= */ 0);

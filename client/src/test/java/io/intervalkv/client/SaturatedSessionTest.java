@@ -28,14 +28,18 @@ class SaturatedSessionTest extends ScriptedSessionFixture {
   }
 
   @Test
-  void refusesShortCallsWithinTheirTimeoutAndNothingOfTheBurstBeforeThem() {
+  void startsOrRefusesShortCallsWithinTheirTimeoutAndRefusesNothingOfTheBurstBeforeThem() {
     List<CompletableFuture<Boolean>> results = new ArrayList<>(submitTransactions(5000, 10_000));
     List<CompletableFuture<Boolean>> shortResults = submitTransactions(2000, 1000);
     runUntilBodyCount(128);
     loop.advanceClocks(Duration.ofMillis(750));
     runUntilBodyCount(256);
 
-    shortResults.forEach(result -> assertFailure(result, DatabaseOverloadedException.class));
+    // The earliest deadline comes first, so the first slice has started short calls.
+    results.addAll(shortResults.subList(0, 128));
+    shortResults
+        .subList(128, shortResults.size())
+        .forEach(result -> assertFailure(result, DatabaseOverloadedException.class));
     results.addAll(submitTransactions(1, 10_000));
     loop.advanceMillis(1);
     assertThat(results).allSatisfy(result -> assertThat(result).isCompletedWithValue(true));

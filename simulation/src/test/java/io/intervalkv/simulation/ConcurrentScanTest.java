@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More concurrent scans than a loop serves before it refuses them. All times are simulated. */
 class ConcurrentScanTest {
@@ -34,9 +33,6 @@ class ConcurrentScanTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Some scans time out if the mean wait is 6 s of their 10 s",
-      withExceptions = AssertionError.class)
   void completesAllScansThatWaitForOverHalfOfTheirTimeout() {
     runScans(/* seed= */ 1, /* concurrency= */ 900);
 

@@ -48,8 +48,8 @@ class GatheredLeadersTest {
     startLoad(1, ClusterConfiguration.DEFAULT.withSize(3, SHARD_COUNT), 100);
     assertThat(countShardsByLeader()).hasSize(3);
 
-    load.setRate(1200);
-    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(45));
+    load.setRate(3000);
+    ReservationLoad.Results results = load.measurePeriod(Duration.ofSeconds(14));
 
     assertThat(results.failedCount).isZero();
     assertThat(countShardsByLeader()).hasSize(1);

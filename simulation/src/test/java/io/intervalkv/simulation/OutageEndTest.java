@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The only replica of one of three shards pauses, while transactions for it keep arriving. All
@@ -48,9 +47,6 @@ class OutageEndTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All waiting transactions resume at once, and saturate the loop of their session",
-      withExceptions = AssertionError.class)
   void servesHealthyShardWhileTransactionsOfTheSameSessionResume() {
     assertHealthyShardIsServed(session, /* outageMillis= */ 3000);
   }

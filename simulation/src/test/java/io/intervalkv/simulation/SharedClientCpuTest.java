@@ -8,7 +8,6 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A burst on sessions that share one loop, which represents the CPU of their machine. All times are
@@ -26,9 +25,6 @@ class SharedClientCpuTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The backlog of many sessions keeps their CPU saturated for seconds after a burst",
-      withExceptions = AssertionError.class)
   void recoversManySessionsWithinOneSecondOfABurst() {
     assertRecoveryAfterBurst(/* sessionCount= */ 40);
   }

@@ -16,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An application thread offers about five times the capacity of both its session and the cluster.
@@ -43,9 +42,6 @@ class ShortTimeoutOverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Admission accepts transactions whose timeout leaves too little time for the commit",
-      withExceptions = AssertionError.class)
   void commitsAdmittedTransactionsWithATimeoutOf100Millis() {
     assertFewRefusalsAfterReads(Duration.ofMillis(100));
   }

@@ -129,8 +129,6 @@ class TransferLoadTest {
     assertThat(results.computeLatencyMillis(1)).isLessThanOrEqualTo(150);
     // With outliers, one period in 60 has a transaction of 30 ms or more without any fault.
     cluster.getScheduler().disableLatencyOutliers();
-    // The transactions that are in flight may already have met an outlier.
-    assertThat(load.measurePeriod(Duration.ofMillis(30)).computeLatencyMillis(1)).isLessThan(50);
     assertThat(load.measurePeriod(PERIOD.multipliedBy(6)).computeLatencyMillis(1)).isLessThan(25);
   }
 

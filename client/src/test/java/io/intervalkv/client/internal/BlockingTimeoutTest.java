@@ -20,7 +20,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A blocking read gets no reply. Each further wait after its timeout would put a virtual thread
@@ -39,9 +38,6 @@ class BlockingTimeoutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "runTransaction passes the failure of its body to the loop, and waits for the result",
-      withExceptions = AssertionError.class)
   void failsRunTransactionWithoutAWaitAfterItsTimeout() throws InterruptedException {
     assertNoWaitAfterTimeout(() -> database.runTransaction(this::readKey));
   }

@@ -8,7 +8,6 @@ import io.intervalkv.transport.testing.ScriptedCluster;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Another thread offers twice the heap in values, while the session's loop stands still. */
 class QueuedPayloadTest {
@@ -23,9 +22,6 @@ class QueuedPayloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the start queue cannot see the values that a body has captured",
-      withExceptions = AssertionError.class)
   void refusesLargeValuesBeforeTheyFillTheHeap() {
     assertQueuedValuesFit(/* valueBytes= */ 65_536);
   }

@@ -20,9 +20,13 @@ public final class DelayController {
   private static final double MAX_STARVED_ERROR = -0.25;
 
   private final long targetNanos;
+  private final ProvenRate provenRate = new ProvenRate();
 
   /** The threshold, in units of {@link Priorities#SCALE}. */
   private double level;
+
+  /** The level of the lowest priority in the last period that has admitted transactions. */
+  private double minLevel;
 
   private double previousRatio;
 
@@ -35,18 +39,27 @@ public final class DelayController {
   }
 
   /**
-   * Reports the delay at the end of a period.
+   * Reports the delay at the end of a period. A delay counts only while the load exceeds the {@link
+   * ProvenRate}, so no threshold turns away a load that the resource has just served.
    *
-   * @param minPriority the lowest one that the period has admitted, or 0; a threshold below it has
-   *     no effect
-   * @param isSaturated the result of a {@link SaturationDetector}; only it starts the throttling
+   * @param isGrowing whether the queue grows beyond what stalls explain; it starts the throttling
+   * @param isStanding whether the queue does not drain; it also disproves the proven rate
    */
-  public void addSample(long delayNanos, long elapsedNanos, int minPriority, boolean isSaturated) {
-    double ratio = Math.min((double) delayNanos / targetNanos, MAX_DELAY_RATIO);
-    double periodRatio = Math.min((double) elapsedNanos / targetNanos, MAX_DELAY_RATIO);
-    double minLevel = (double) minPriority / Priorities.SCALE;
-    if (ratio > 1 && level < minLevel - INEFFECTIVE_LEVEL_DISTANCE) {
-      if (isSaturated) {
+  public void addSample(
+      long delayNanos, IterationSampler.Sample sample, boolean isGrowing, boolean isStanding) {
+    int minPriority = sample.minPriority();
+    minLevel = minPriority == 0 ? minLevel : (double) minPriority / Priorities.SCALE;
+    boolean isEffective = level >= minLevel - INEFFECTIVE_LEVEL_DISTANCE && level > 0;
+    provenRate.addSample(
+        sample.requestCount(), sample.intervalNanos(), delayNanos <= targetNanos && level == 0);
+    if (isStanding) {
+      provenRate.resetRate();
+    }
+    double ratio =
+        provenRate.isExceeded() ? Math.min((double) delayNanos / targetNanos, MAX_DELAY_RATIO) : 0;
+    double periodRatio = Math.min((double) sample.elapsedNanos() / targetNanos, MAX_DELAY_RATIO);
+    if (ratio > 1 && !isEffective) {
+      if (isGrowing || isStanding) {
         level = minLevel;
         previousRatio = 1;
       } else {

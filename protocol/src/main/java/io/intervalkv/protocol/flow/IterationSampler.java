@@ -4,7 +4,6 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import java.util.Arrays;
-import java.util.function.LongSupplier;
 
 /**
  * Times one iteration of an event loop in each interval, which is how long its input waits. It runs
@@ -13,38 +12,46 @@ import java.util.function.LongSupplier;
 public final class IterationSampler {
   private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
 
+  /**
+   * One period.
+   *
+   * @param iterationNanos 0 if the period had too few requests to be the cause of any delay
+   * @param stallNanos the part of {@code elapsedNanos} in which the loop's thread did not run
+   * @param elapsedNanos the length of the period
+   * @param intervalNanos the time since the previous sample, in which {@code requestCount} arrived
+   * @param minPriority the lowest recently admitted one, or 0 if the period has admitted hardly any
+   *     transaction
+   */
+  public record Sample(
+      long iterationNanos,
+      long stallNanos,
+      long elapsedNanos,
+      long intervalNanos,
+      int requestCount,
+      int minPriority) {}
+
   /** Receives the samples. */
   public interface Listener {
-    /**
-     * @param iterationNanos 0 if the period had too few requests to be the cause of any delay
-     * @param stallNanos the part of {@code elapsedNanos} in which the loop's thread did not run
-     * @param elapsedNanos the time since the previous sample
-     * @param minPriority the lowest recently admitted one, or 0 if the period has admitted hardly
-     *     any transaction
-     * @return whether sampling must continue even without requests
-     */
-    boolean handleSample(long iterationNanos, long stallNanos, long elapsedNanos, int minPriority);
+    /** Returns whether sampling must continue even without requests. */
+    boolean handleSample(Sample sample);
   }
 
   private final EventLoop loop;
-  private final LongSupplier cpuClock;
   private final Listener listener;
   private boolean isRunning;
   private int requestCount;
   private final int[] recentPriorities = new int[32];
   private int nextPriorityIndex;
   private int newTransactionCount;
+  private long lastSampleNanos;
   private long periodStartNanos;
   private long periodStartCpuNanos;
   private long iterationStartNanos;
 
-  /**
-   * @param cpuClock returns the CPU time of the loop's thread in nanoseconds
-   */
-  public IterationSampler(EventLoop loop, LongSupplier cpuClock, Listener listener) {
+  public IterationSampler(EventLoop loop, Listener listener) {
     this.loop = loop;
-    this.cpuClock = cpuClock;
     this.listener = listener;
+    lastSampleNanos = loop.getMonotonicNanos();
   }
 
   /** Counts a request that throttling could have prevented. */
@@ -57,7 +64,7 @@ public final class IterationSampler {
     if (++requestCount >= SETTINGS.minRequestCount() && !isRunning) {
       isRunning = true;
       periodStartNanos = loop.getMonotonicNanos();
-      periodStartCpuNanos = cpuClock.getAsLong();
+      periodStartCpuNanos = loop.getCpuNanos();
       startSample();
     }
   }
@@ -71,17 +78,20 @@ public final class IterationSampler {
     long nowNanos = loop.getMonotonicNanos();
     long iterationNanos = nowNanos - iterationStartNanos;
     long elapsedNanos = nowNanos - periodStartNanos;
-    long cpuNanos = cpuClock.getAsLong();
+    long cpuNanos = loop.getCpuNanos();
     boolean isLoaded = requestCount >= SETTINGS.minRequestCount();
-    isRunning =
-        listener.handleSample(
-                isLoaded ? iterationNanos : 0,
-                Math.max(0, elapsedNanos - (cpuNanos - periodStartCpuNanos)),
-                elapsedNanos,
-                isLoaded && newTransactionCount > 1
-                    ? Arrays.stream(recentPriorities).min().orElseThrow()
-                    : 0)
-            || isLoaded;
+    Sample sample =
+        new Sample(
+            isLoaded ? iterationNanos : 0,
+            Math.max(0, elapsedNanos - (cpuNanos - periodStartCpuNanos)),
+            elapsedNanos,
+            nowNanos - lastSampleNanos,
+            requestCount,
+            isLoaded && newTransactionCount > 1
+                ? Arrays.stream(recentPriorities).min().orElseThrow()
+                : 0);
+    isRunning = listener.handleSample(sample) || isLoaded;
+    lastSampleNanos = nowNanos;
     requestCount = 0;
     newTransactionCount = 0;
     periodStartNanos = nowNanos;

@@ -19,20 +19,16 @@ public final class Priorities {
   private static final double RATE_PERIOD_NANOS = 25e6;
 
   /** More draws than a session's thread can make in one period. */
-  private static final double MAX_PERIOD_WEIGHT = 1 << 14;
+  private static final double MAX_PERIOD_COUNT = 1 << 14;
 
-  private double periodWeight;
+  private double periodCount;
   private long lastDrawNanos;
 
-  /**
-   * Returns a positive priority.
-   *
-   * @param weight raises the odds of this draw at the expense of the session's other ones
-   */
-  public int drawPriority(double weight, RandomGenerator random, long nowNanos) {
-    periodWeight = weight + periodWeight / (1 + (nowNanos - lastDrawNanos) / RATE_PERIOD_NANOS);
+  /** Returns a positive priority. */
+  public int drawPriority(RandomGenerator random, long nowNanos) {
+    periodCount = 1 + periodCount / (1 + (nowNanos - lastDrawNanos) / RATE_PERIOD_NANOS);
     lastDrawNanos = nowNanos;
-    double rank = (1 - random.nextDouble()) * periodWeight / weight;
-    return Math.max(1, (int) (SCALE * StrictMath.log(MAX_PERIOD_WEIGHT / rank)));
+    double rank = (1 - random.nextDouble()) * periodCount;
+    return Math.max(1, (int) (SCALE * StrictMath.log(MAX_PERIOD_COUNT / rank)));
   }
 }

@@ -17,14 +17,17 @@ public final class SaturationDetector {
   private static final long MIN_SATURATED_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Growth by this many times the target counts at once, because it accelerates. */
-  private static final int FAST_GROWTH_FACTOR = 3;
+  private static final int FAST_GROWTH_FACTOR = 2;
+
+  /** A shorter queue costs less latency than throttling, and gives larger batches. */
+  private static final int STANDING_DELAY_FACTOR = 3;
 
   private static final long MAX_STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A long pause counts only this much toward {@link #MAX_STANDING_NANOS}. */
   private static final long MAX_SAMPLE_NANOS = MAX_STANDING_NANOS / 5;
 
-  /** A queue is standing if its delay is above the target for over 4/5 of the time. */
+  /** A queue is standing if its delay is that long for over 4/5 of the time. */
   private static final int DRAINED_TIME_WEIGHT = 4;
 
   private static final long MAX_RECENT_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -67,8 +70,11 @@ public final class SaturationDetector {
    */
   public void addSample(long delayNanos, long stallNanos, long elapsedNanos) {
     recentStallNanos = Math.max(0, recentStallNanos - elapsedNanos / STALL_MEMORY_FACTOR);
+    standingNanos =
+        delayNanos > STANDING_DELAY_FACTOR * targetNanos
+            ? Math.min(MAX_STANDING_NANOS, standingNanos + Math.min(elapsedNanos, MAX_SAMPLE_NANOS))
+            : Math.max(0, standingNanos - DRAINED_TIME_WEIGHT * elapsedNanos);
     if (delayNanos <= targetNanos) {
-      standingNanos = Math.max(0, standingNanos - DRAINED_TIME_WEIGHT * elapsedNanos);
       backlogNanos = NO_BACKLOG;
       stepDelayNanos = 0;
       totalStallNanos = 0;
@@ -76,8 +82,6 @@ public final class SaturationDetector {
       growingSampleCount = 0;
       return;
     }
-    standingNanos =
-        Math.min(MAX_STANDING_NANOS, standingNanos + Math.min(elapsedNanos, MAX_SAMPLE_NANOS));
     backlogNanos = backlogNanos == NO_BACKLOG ? 0 : backlogNanos + elapsedNanos;
     if (backlogNanos < stepDurationNanos) {
       stepDelayNanos = Math.max(stepDelayNanos, delayNanos);
@@ -115,7 +119,7 @@ public final class SaturationDetector {
     return growthNanos > FAST_GROWTH_FACTOR * targetNanos;
   }
 
-  /** Returns whether the queue has hardly been below its target for a long time. */
+  /** Returns whether the queue has hardly ever been short for a long time. */
   public boolean isStanding() {
     return standingNanos >= MAX_STANDING_NANOS;
   }

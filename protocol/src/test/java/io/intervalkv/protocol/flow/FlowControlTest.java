@@ -28,7 +28,7 @@ class FlowControlTest {
     Random random = new Random(rate);
     int admittedCount = 0;
     for (int index = 0; index < 10 * rate; index++) {
-      int priority = priorities.drawPriority(1, random, index * 1_000_000_000L / rate);
+      int priority = priorities.drawPriority(random, index * 1_000_000_000L / rate);
       admittedCount += priority >= 7 * Priorities.SCALE ? 1 : 0;
     }
     return admittedCount;

@@ -95,7 +95,7 @@ public record FailureDetectionSettings(
   public record Leadership(
       Duration minTerm, Duration switchMargin, int switchPercent, long warmupRequestCount) {
     public static final Leadership DEFAULT =
-        new Leadership(Duration.ofSeconds(1), Duration.ofMillis(1), 40, 100_000);
+        new Leadership(Duration.ofSeconds(1), Duration.ofMillis(1), 40, 80_000);
 
     private static final int DECISIONS_PER_MIN_TERM = 20;
 

@@ -12,6 +12,7 @@ import io.intervalkv.server.peer.Peer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a leader and its followers as the {@link LeaderCandidate}s of one comparison. */
@@ -59,6 +60,9 @@ final class SuccessorSearch {
    */
   private final long maxStorageDelayNanos;
 
+  /** A node with a lower delay takes its share from a saturated one, despite a probation. */
+  private final long maxReliefDelayMicros;
+
   SuccessorSearch(
       ReplicaEnvironment environment,
       RaftReplica raft,
@@ -70,6 +74,8 @@ final class SuccessorSearch {
     this.settings = settings.leadership();
     this.loopHealth = environment.getPeerMonitor().getHealth();
     this.maxStorageDelayNanos = settings.minElectionTimeout().toNanos() / 4;
+    this.maxReliefDelayMicros =
+        TimeUnit.MICROSECONDS.convert(settings.thresholds().slowDelay()) / 2;
   }
 
   /** Returns null if this replica, which must be the leader, is the best one. */
@@ -182,14 +188,19 @@ final class SuccessorSearch {
   }
 
   private boolean hasProbationEnded(Peer peer, long nowNanos) {
-    if (!loopHealth.isComparable(peer.getPeakDelayNanos())) {
-      return false;
-    }
     NodeHealth local = environment.getPeerMonitor().getHealthMonitor().getLocalHealth();
     NodeHealth remote = peer.getNodeHealth();
-    // An overload makes each leader in turn miss its heartbeats, and must not end with only one.
-    if (local.isSaturated() && remote.isSaturated() && !peer.getDetector().isLate()) {
+    boolean isComparable = loopHealth.isComparable(peer.getPeakDelayNanos());
+    // An overload makes each leader in turn miss its heartbeats, and must not end with only one. It
+    // also raises the peak delay of a loop, but not the delay in the health of its node.
+    if (local.isSaturated()
+        && !peer.getDetector().isLate()
+        && ((remote.isSaturated() && isComparable)
+            || remote.getExpectedDelayMicros() < maxReliefDelayMicros)) {
       return true;
+    }
+    if (!isComparable) {
+      return false;
     }
     // Hosts take turns in stalling, so a long probation could exclude the only healthy one.
     return local.getDelayMicros() > PROBATION_DELAY_RATIO * remote.getExpectedDelayMicros()

@@ -5,6 +5,7 @@ import io.intervalkv.protocol.flow.IterationSampler;
 import io.intervalkv.protocol.flow.LoopThrottle;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.flow.SaturationDetector;
+import io.intervalkv.protocol.flow.ThresholdSource;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -60,8 +61,7 @@ final class AdmissionController {
   private final int targetRunningCount;
   private final Listener listener;
   private final IterationSampler sampler;
-  private final LoopThrottle loopThrottle =
-      new LoopThrottle(SETTINGS.loopDelayNanos(), /* areStallsMeasured= */ true);
+  private final LoopThrottle loopThrottle = new LoopThrottle(SETTINGS.loopDelayNanos());
   private final SaturationDetector logDetector =
       new SaturationDetector(SETTINGS.logDelayNanos(), LOG_STEP_NANOS);
   private final DelayController logController =
@@ -83,7 +83,7 @@ final class AdmissionController {
     this.listener = listener;
     this.backlog = backlog;
     this.targetRunningCount = Math.max(targetRunningCount, SETTINGS.minRequestCount());
-    this.sampler = new IterationSampler(loop, loop::getCpuNanos, this::updateThreshold);
+    this.sampler = new IterationSampler(loop, this::updateThreshold);
   }
 
   int getThreshold() {
@@ -128,8 +128,8 @@ final class AdmissionController {
     logDelay.addLatency(latencyNanos, earlierCount);
   }
 
-  private boolean updateThreshold(
-      long iterationNanos, long stallNanos, long elapsedNanos, int minPriority) {
+  private boolean updateThreshold(IterationSampler.Sample sample) {
+    long elapsedNanos = sample.elapsedNanos();
     int runningCount = backlog.getRunningCount();
     long countDelayNanos = SETTINGS.logDelayNanos() * runningCount / targetRunningCount;
     long logDelayNanos =
@@ -138,21 +138,21 @@ final class AdmissionController {
                 elapsedNanos, admittedCount, runningCount, pendingPrepareCount > 0),
             countDelayNanos);
     admittedCount = 0;
-    long loopDelayNanos = Math.max(iterationNanos, backlog.getQueueDelayNanos());
+    long loopDelayNanos = Math.max(sample.iterationNanos(), backlog.getQueueDelayNanos());
     loopThrottle.addSample(
-        (long) (delayWeight * loopDelayNanos),
-        (long) (delayWeight * stallNanos),
-        elapsedNanos,
-        minPriority);
+        (long) (delayWeight * loopDelayNanos), (long) (delayWeight * sample.stallNanos()), sample);
     // A standing delay of the log can be the latency of a link, so only its growth counts.
     logDetector.addSample(logDelay.getConfirmedDelayNanos(), /* stallNanos= */ 0, elapsedNanos);
     boolean isLogSaturated = logDetector.hasSustainedGrowth() && logDetector.hasDoubled();
     logController.addSample(
         Math.max(0, logDelayNanos - IGNORED_LOG_DELAY_NANOS),
-        elapsedNanos,
-        minPriority,
-        isLogSaturated || runningCount > targetRunningCount);
-    threshold = Math.max(loopThrottle.getThreshold(), logController.getThreshold());
+        sample,
+        isLogSaturated,
+        (isLogSaturated && logDetector.isStanding()) || runningCount > targetRunningCount);
+    threshold =
+        Math.max(
+            ThresholdSource.LOOP.markThreshold(loopThrottle.getThreshold()),
+            ThresholdSource.LOG.markThreshold(logController.getThreshold()));
     listener.handleLoadSample(
         loopThrottle.isQueueGrowing() || isLogSaturated,
         logDelayNanos > SETTINGS.logDelayNanos(),

@@ -1,5 +1,7 @@
 package io.intervalkv.server.request;
 
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.diagnostics.Phase;
@@ -28,6 +30,9 @@ final class RequestScheduler {
 
   /** Bounds the requests that are never refused, such as decisions. */
   private static final int MAX_QUEUED_COUNT = 1 << 16;
+
+  private static final Reply EXPIRED =
+      new Reply.Failure(ErrorCode.QUEUE_FULL, "the timeout expired in the queue of the node");
 
   private final EventLoop loop;
   private final Consumer<InboundRequest> announcer;
@@ -124,8 +129,20 @@ final class RequestScheduler {
           commits.isEmpty() || (remainingCount <= MIN_READ_COUNT && !reads.isEmpty());
       InboundRequest request = isReadDue ? reads.remove() : commits.remove();
       request.endPhase(Phase.QUEUE, null);
-      addToBatch(request);
+      if (isReadDue && isExpired(request)) {
+        request.sendReply(EXPIRED);
+      } else {
+        addToBatch(request);
+      }
     }
     serveBatch();
+  }
+
+  /** Returns whether the sender has stopped waiting for the reply. */
+  private boolean isExpired(InboundRequest request) {
+    long timeoutMicros = request.getFrame().timeoutMicros();
+    return timeoutMicros > 0
+        && request instanceof TimedRequest timed
+        && loop.getMonotonicNanos() - timed.arrivalNanos > 1000 * timeoutMicros;
   }
 }

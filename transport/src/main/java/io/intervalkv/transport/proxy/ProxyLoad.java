@@ -2,6 +2,7 @@ package io.intervalkv.transport.proxy;
 
 import io.intervalkv.protocol.flow.IterationSampler;
 import io.intervalkv.protocol.flow.LoopThrottle;
+import io.intervalkv.protocol.flow.ThresholdSource;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 
@@ -11,17 +12,15 @@ import io.intervalkv.protocol.runtime.FlowControlSettings;
  */
 final class ProxyLoad {
   private final LoopThrottle throttle =
-      new LoopThrottle(
-          2 * FlowControlSettings.DEFAULT.loopDelayNanos(), /* areStallsMeasured= */ true);
+      new LoopThrottle(2 * FlowControlSettings.DEFAULT.loopDelayNanos());
   private final IterationSampler sampler;
 
   ProxyLoad(EventLoop loop) {
     sampler =
         new IterationSampler(
             loop,
-            loop::getCpuNanos,
-            (iterationNanos, stallNanos, elapsedNanos, minPriority) -> {
-              throttle.addSample(iterationNanos, stallNanos, elapsedNanos, minPriority);
+            sample -> {
+              throttle.addSample(sample.iterationNanos(), sample.stallNanos(), sample);
               return throttle.getThreshold() > 0;
             });
   }
@@ -31,6 +30,6 @@ final class ProxyLoad {
   }
 
   int getAdmissionThreshold() {
-    return throttle.getThreshold();
+    return ThresholdSource.PROXY.markThreshold(throttle.getThreshold());
   }
 }

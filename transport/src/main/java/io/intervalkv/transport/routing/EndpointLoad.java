@@ -1,6 +1,7 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.flow.Priorities;
+import io.intervalkv.protocol.flow.ThresholdSource;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 
@@ -46,6 +47,10 @@ public final class EndpointLoad {
   public int getAdmissionThreshold(long nowNanos) {
     long endNanos = Math.max(inheritedEndNanos, reportNanos + admissionThreshold * DECAY_NANOS);
     return endNanos <= nowNanos ? 0 : (int) ((endNanos - nowNanos - 1) / DECAY_NANOS) + 1;
+  }
+
+  public ThresholdSource getThresholdSource() {
+    return ThresholdSource.decodeSource(admissionThreshold);
   }
 
   /** See {@link ReplyFrame#hasLargeBacklog}. */

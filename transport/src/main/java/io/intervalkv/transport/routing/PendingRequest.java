@@ -54,7 +54,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   final long requestId;
   final ShardRoute route;
   final Request request;
-  final int initialPriority;
+  int initialPriority;
   final long startNanos;
   int priority;
   final long restoreRunId;

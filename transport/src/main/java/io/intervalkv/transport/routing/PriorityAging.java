@@ -3,6 +3,8 @@ package io.intervalkv.transport.routing;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,14 +20,31 @@ final class PriorityAging {
 
   private static final int MAX_SAMPLE_COUNT = 32;
 
+  /** Exceeds the longest backoff of a refused request. */
+  private static final long BACKLOG_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private int sampleCount;
   private double meanPriority;
 
-  /** Records the priority of a new request. */
-  void addSample(int priority) {
-    if (priority != RequestFrame.ADMITTED) {
-      sampleCount = Math.min(sampleCount + 1, MAX_SAMPLE_COUNT);
-      meanPriority += (priority - meanPriority) / sampleCount;
+  /** For each route whose queue was full, until when refused requests may be waiting. */
+  private final Map<ShardRoute, Long> backlogEndNanosByRoute = new HashMap<>();
+
+  /**
+   * Records the priority of a new request. It lowers that of a scan behind refused requests, which
+   * then run in the order of their age.
+   */
+  void addRequest(PendingRequest request) {
+    if (request.priority == RequestFrame.ADMITTED) {
+      return;
+    }
+    sampleCount = Math.min(sampleCount + 1, MAX_SAMPLE_COUNT);
+    meanPriority += (request.priority - meanPriority) / sampleCount;
+    if (request.request instanceof Request.Scan
+        && request.startNanos
+            < backlogEndNanosByRoute.getOrDefault(request.route, Long.MIN_VALUE)) {
+      request.priority =
+          Math.max(1, Math.min(request.priority, (int) meanPriority - Priorities.SCALE));
+      request.initialPriority = request.priority;
     }
   }
 
@@ -34,6 +53,7 @@ final class PriorityAging {
     if (request.priority == RequestFrame.ADMITTED || request.request instanceof Request.Prepare) {
       return;
     }
+    backlogEndNanosByRoute.put(request.route, nowNanos + BACKLOG_MEMORY_NANOS);
     // The draws of a burst are far below later ones, whose minimum is SCALE below their mean.
     double basePriority = Math.max(request.initialPriority, meanPriority - Priorities.SCALE);
     long timeoutNanos = request.deadlineNanos - request.startNanos;

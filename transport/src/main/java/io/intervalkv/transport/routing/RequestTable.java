@@ -12,12 +12,13 @@ final class RequestTable {
   private int requestCount;
   private long totalBytes;
 
-  boolean isFull() {
+  /** Returns whether only the reserve is left, which adds a quarter to the capacity. */
+  boolean isUsingReserve() {
     return requestCount >= MAX_REQUEST_COUNT || totalBytes >= MAX_BYTES;
   }
 
-  boolean isNearlyFull() {
-    return requestCount >= MAX_REQUEST_COUNT / 4 * 3 || totalBytes >= MAX_BYTES / 4 * 3;
+  boolean isFull() {
+    return requestCount >= MAX_REQUEST_COUNT / 4 * 5 || totalBytes >= MAX_BYTES / 4 * 5;
   }
 
   int getRequestCount() {

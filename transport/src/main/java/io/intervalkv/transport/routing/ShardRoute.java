@@ -80,6 +80,10 @@ final class ShardRoute {
     return lastLeader.getLoad();
   }
 
+  int getLastLeaderNodeId() {
+    return Endpoints.getNodeId(lastLeader.getEndpoint());
+  }
+
   /** Returns the endpoint of the presumed leader, or {@link Endpoints#NONE} during a search. */
   int getLeaderEndpoint() {
     return leader == null ? Endpoints.NONE : leader.getEndpoint();

@@ -243,6 +243,11 @@ public final class ShardRouter implements ShardRequester {
     return getRoute(shardId).getLeaderLoad();
   }
 
+  /** Returns the node of {@link #getLeaderLoad}. */
+  public int getLastLeaderNodeId(int shardId) {
+    return getRoute(shardId).getLastLeaderNodeId();
+  }
+
   public int getPendingRequestCount() {
     return requests.getRequestCount();
   }
@@ -366,8 +371,8 @@ public final class ShardRouter implements ShardRequester {
           handler, scope.isClosed() ? "the router is closed" : "too many requests are pending");
       return 0;
     }
-    // The rest is left to the shards that answer, and to commits and their outcomes.
-    if (requests.isNearlyFull()
+    // The reserve is for the shards that answer, and to commits and their outcomes.
+    if (requests.isUsingReserve()
         && (request instanceof Request.Read || request instanceof Request.Scan)
         && !(handler instanceof AvailabilityProbe)
         && isUnavailable(route)) {
@@ -387,7 +392,7 @@ public final class ShardRouter implements ShardRequester {
             deadlineNanos,
             handler);
     requests.addRequest(pending);
-    priorityAging.addSample(priority);
+    priorityAging.addRequest(pending);
     route.addRequest(pending, nowNanos);
     sweepTimer.scheduleSweep(route, nowNanos);
     return pending.requestId;

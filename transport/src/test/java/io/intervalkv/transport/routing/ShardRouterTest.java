@@ -419,6 +419,11 @@ class ShardRouterTest {
     assertReadsWaitDuringOutage(/* readCount= */ 140_000);
   }
 
+  @Test
+  void keepsReadsOfAnUnavailableShardUpToItsWholeCapacity() {
+    assertReadsWaitDuringOutage(/* readCount= */ 256 * 1024);
+  }
+
   private void assertReadsWaitDuringOutage(int readCount) {
     sendRequests(1);
     loop.advanceMillis(1500);

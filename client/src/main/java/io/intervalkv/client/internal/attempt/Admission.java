@@ -1,17 +1,22 @@
 package io.intervalkv.client.internal.attempt;
 
 import io.intervalkv.client.DatabaseOverloadedException;
+import io.intervalkv.client.internal.limiter.AdmissionQueues;
+import io.intervalkv.client.internal.limiter.AdmissionQueues.Cause;
+import io.intervalkv.client.internal.limiter.AdmissionQueues.Resource;
 import io.intervalkv.client.internal.limiter.BurstBudget;
 import io.intervalkv.client.internal.limiter.SessionLoad;
-import io.intervalkv.client.internal.limiter.StartQueue;
+import io.intervalkv.client.internal.limiter.TransactionLimiter;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
+import io.intervalkv.transport.routing.EndpointLoad;
+import io.intervalkv.transport.routing.ShardRouter;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -19,21 +24,46 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits one attempt as a whole, at its first read or else at its commit, or one read outside an
- * attempt. It draws a priority, and repeats that with backoff until one reaches the thresholds of
- * all its endpoints. Confined to the session's loop. See docs/flow-control.md.
+ * attempt. Its priority must reach the thresholds of all its shards, or it waits in the {@link
+ * AdmissionQueues}. Confined to the session's loop. See docs/flow-control.md.
  */
-public final class Admission extends SessionLoad.BacklogEntry {
-  private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
-
+public final class Admission extends AdmissionQueues.Waiter {
   /** The slowest prepare of a commit takes up to about this many times the mean of all requests. */
   private static final int COMMIT_LATENCY_FACTOR = 3;
 
   private static final long MIN_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+  /** A leader whose requests only wait for keys has answered the router's probe by then. */
+  private static final long MIN_OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** Fewer pending requests can resume at once after an outage, without an overload. */
+  private static final int MAX_OUTAGE_REQUEST_COUNT = 64;
+
+  /** A large commit that takes longer probably waits for an outage, and lets others start. */
+  private static final long MAX_LARGE_COMMIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final Resource BURST = new Resource(Cause.BURST, 0, false);
+  private static final Resource SILENT_SHARD_BURST = new Resource(Cause.BURST, 1, false);
+  private static final Resource WINDOW = new Resource(Cause.WINDOW, 0, true);
+  private static final Resource LARGE_COMMITS = new Resource(Cause.LARGE_COMMITS, 0, false);
+
   private final Session session;
-  private final BooleanSupplier idleCheck;
+  private final SessionLoad load;
+  private final long timeoutNanos;
   private boolean isAdmitted;
   private int priority = RequestFrame.ADMITTED;
+
+  /** Whether the attempt is part of a bulk transfer, which is never shed. */
+  private boolean isBulk;
+
+  /** The shard with the highest threshold at the last draw. */
+  private int slowestShardId;
+
+  /** What the last admission lacked; null if it succeeded. */
+  private @Nullable Resource missingResource;
+
+  /** Whether the attempt has just been the oldest one of its queue. */
+  private boolean isResuming;
 
   /** The time of the first deferral, or 0. */
   private long waitStartNanos;
@@ -41,43 +71,30 @@ public final class Admission extends SessionLoad.BacklogEntry {
   /** What the attempt has taken from the {@link BurstBudget}. */
   private int tokenCount;
 
-  private boolean isTokenMissing;
-  private boolean hasSilentShard;
-  private boolean isBulk;
-  private int bulkBytes;
+  private int largeCommitBytes;
+  private EventLoop.@Nullable Timer largeCommitTimer;
 
-  private EventLoop.@Nullable Timer timer;
-  private Runnable backoffEndTask = () -> {};
+  // Set by deferAttempt. The timer is null unless the attempt waits.
+  private EventLoop.@Nullable Timer expiryTimer;
+  private Runnable retry = () -> {};
+  private Consumer<RuntimeException> refusalHandler = refusal -> {};
 
-  /**
-   * @param idleCheck implements {@link #isIdle}
-   */
-  Admission(Session session, AttemptContext context, BooleanSupplier idleCheck) {
-    this(session, context.getStartNanos(), idleCheck);
+  Admission(Session session, AttemptContext context) {
+    this(session, session.getTimeoutNanos(context.getOptions()), /* isBulk= */ false);
     // A transaction that has lost repeatedly would otherwise have to win a draw for each attempt.
     isAdmitted = context.isProtected();
   }
 
-  private Admission(Session session, long startNanos, BooleanSupplier idleCheck) {
-    super(startNanos);
-    this.idleCheck = idleCheck;
+  /** Creates the admission of a read outside a read-write transaction. */
+  public Admission(Session session, long timeoutNanos, boolean isBulk) {
+    this.timeoutNanos = timeoutNanos;
     this.session = session;
-  }
-
-  /** Returns the admission of a read outside a read-write transaction. */
-  public static Admission createForRead(Session session, long startNanos, boolean isBulk) {
-    Admission admission = new Admission(session, startNanos, () -> false);
-    admission.isBulk = isBulk;
-    return admission;
-  }
-
-  @Override
-  public boolean isIdle() {
-    return idleCheck.getAsBoolean();
+    this.load = session.getLoad();
+    this.isBulk = isBulk;
   }
 
   boolean isWaiting() {
-    return timer != null;
+    return expiryTimer != null;
   }
 
   /** Returns the {@link RequestFrame#priority} of a read that is sent now. */
@@ -88,192 +105,301 @@ public final class Admission extends SessionLoad.BacklogEntry {
   /** Exempts all later reads from refusals, so that an admitted transaction finishes. */
   public void finishFirstReads() {
     priority = RequestFrame.ADMITTED;
+    wakeWindowQueue();
+  }
+
+  private void wakeWindowQueue() {
+    if (!load.queues.isEmpty()
+        && load.window.isOpen(session.getRouter().getPendingRequestCount())) {
+      load.queues.wakeQueue(WINDOW);
+    }
+  }
+
+  /** Returns false if the caller must call {@link #deferAttempt} instead of reading the keys. */
+  public <T> boolean tryAdmit(Collection<T> accesses, Function<T, Key> keyGetter) {
+    return tryAdmitShards(accesses, access -> session.findShardId(keyGetter.apply(access)));
+  }
+
+  /** Like {@link #tryAdmit}. */
+  public <T> boolean tryAdmitShards(Collection<T> accesses, ToIntFunction<T> shardIdGetter) {
+    return tryAdmitAccesses(accesses, shardIdGetter, /* isRead= */ true);
+  }
+
+  /** Like {@link #tryAdmit}. If no read was admitted, the commit also needs a token. */
+  public boolean tryAdmitCommit(AccessSet accesses) {
+    if (session.isClosed()) {
+      return true;
+    }
+    Collection<KeyEntry> entries = accesses.getEntries();
+    int weightedBytes = accesses.computeWeightedBytes();
+    isBulk = weightedBytes >= FlowControlSettings.DEFAULT.minReservedBytes();
+    if (isBulk && (!load.hasLargeCommitCapacity() || isQueuedBehind(LARGE_COMMITS))) {
+      return recordMissing(LARGE_COMMITS);
+    }
+    if (!isAdmitted) {
+      boolean hasSilentShard = entries.stream().anyMatch(this::isShardSilent);
+      if (!load.burstBudget.hasToken(session.getNowNanos(), hasSilentShard)) {
+        return recordMissing(hasSilentShard ? SILENT_SHARD_BURST : BURST);
+      }
+      if (!tryAdmitAccesses(entries, this::findShardId, /* isRead= */ false)) {
+        return false;
+      }
+      tokenCount = BurstBudget.computeTokenCount(entries.size());
+      load.burstBudget.takeTokens(tokenCount);
+    }
+    if (isBulk) {
+      largeCommitBytes = weightedBytes;
+      load.addLargeCommitBytes(weightedBytes);
+      largeCommitTimer = session.schedule(MAX_LARGE_COMMIT_NANOS, this::releaseLargeCommit);
+    }
+    return true;
   }
 
   /** Returns whether overloaded leaders would probably vote after {@code deadlineNanos}. */
   public boolean isCommitTooLate(AccessSet accesses, long deadlineNanos) {
     long nowNanos = session.getNowNanos();
-    long commitNanos = COMMIT_LATENCY_FACTOR * session.getRouter().getMeanLatencyNanos();
-    return deadlineNanos - nowNanos < Math.min(commitNanos, StartQueue.MIN_RUN_NANOS)
-        && findThreshold(accesses.getEntries(), entry -> findShardId(entry.key), nowNanos) > 0;
-  }
-
-  /** Like {@link #tryAdmit}. If no read was admitted, the commit also needs a token. */
-  public boolean tryAdmitCommit(AccessSet accesses) {
-    Collection<KeyEntry> entries = accesses.getEntries();
-    if (bulkBytes == 0 && accesses.computeWeightedBytes() >= SETTINGS.minReservedBytes()) {
-      bulkBytes = accesses.getSizeBytes();
-      isBulk = true;
-      session.getLoad().addBulkBytes(bulkBytes);
-    }
-    BurstBudget budget = session.getLoad().burstBudget;
-    boolean isFirstAccess = !isAdmitted && !session.isClosed();
-    hasSilentShard = isFirstAccess && isAnyShardSilent(entries);
-    isTokenMissing = isFirstAccess && !budget.hasToken(session.getNowNanos(), hasSilentShard);
-    if (isTokenMissing || !tryAdmit(entries, entry -> entry.key)) {
+    long commitNanos =
+        Math.min(
+            COMMIT_LATENCY_FACTOR * session.getRouter().getMeanLatencyNanos(),
+            TransactionLimiter.MIN_RUN_NANOS);
+    long remainingNanos = deadlineNanos - nowNanos;
+    if (remainingNanos >= commitNanos + commitNanos / 4) {
       return false;
     }
-    if (isFirstAccess) {
-      tokenCount = BurstBudget.computeTokenCount(entries.size());
-      budget.takeTokens(tokenCount);
-    }
-    return true;
-  }
-
-  private boolean isAnyShardSilent(Collection<KeyEntry> entries) {
-    return entries.stream()
-        .anyMatch(
-            entry ->
-                session.getRouter().getOverdueNanos(findShardId(entry.key)) > MIN_SILENCE_NANOS);
+    boolean isTooLate =
+        remainingNanos < commitNanos
+            && (load.window.isLimiting(nowNanos)
+                || findThreshold(accesses.getEntries(), this::findShardId, nowNanos) > 0);
+    load.window.recordTightCommit(isTooLate);
+    return isTooLate;
   }
 
   /** Reports the result of the commit. */
   public void finishCommit() {
-    leaveBacklog();
-    session.getLoad().addBulkBytes(-bulkBytes);
+    releaseLargeCommit();
+    wakeWindowQueue();
     if (tokenCount > 0) {
-      session.getLoad().returnTokens(tokenCount, session.getNowNanos());
+      load.burstBudget.returnTokens(tokenCount, session.getNowNanos());
+      load.queues.wakeQueue(load.queues.hasWaiters(BURST) ? BURST : SILENT_SHARD_BURST);
     }
   }
 
-  /** Returns false if the caller must call {@link #deferAttempt} instead of accessing the keys. */
-  public <T> boolean tryAdmit(Collection<T> accesses, Function<T, Key> keyGetter) {
-    return tryAdmitShards(accesses, access -> findShardId(keyGetter.apply(access)));
-  }
-
-  private int findShardId(Key key) {
-    return session.findShardId(key);
-  }
-
-  private <T> int findThreshold(
-      Collection<T> accesses, ToIntFunction<T> shardIdGetter, long nowNanos) {
-    int threshold = session.getLoad().getAdmissionThreshold();
-    for (T access : accesses) {
-      int shardId = shardIdGetter.applyAsInt(access);
-      int leaderThreshold =
-          session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(nowNanos);
-      // The threshold of a leader that is too overloaded to reply is out of date.
-      if (leaderThreshold > 0 && session.getRouter().getOverdueNanos(shardId) > 0) {
-        return Integer.MAX_VALUE;
-      }
-      threshold = Math.max(threshold, leaderThreshold);
+  private void releaseLargeCommit() {
+    if (largeCommitTimer != null) {
+      largeCommitTimer.cancel();
+      largeCommitTimer = null;
+      load.addLargeCommitBytes(-largeCommitBytes);
+      load.queues.wakeQueue(LARGE_COMMITS);
     }
-    return threshold;
   }
 
-  /** Like {@link #tryAdmit}. */
-  public <T> boolean tryAdmitShards(Collection<T> accesses, ToIntFunction<T> shardIdGetter) {
-    SessionLoad load = session.getLoad();
-    long nowNanos = session.getNowNanos();
-    load.markRunning(this, nowNanos);
+  private <T> boolean tryAdmitAccesses(
+      Collection<T> accesses, ToIntFunction<T> shardIdGetter, boolean isRead) {
     if (isAdmitted || session.isClosed()) {
       return true;
     }
-    int threshold = findThreshold(accesses, shardIdGetter, nowNanos);
-    // The odds grow faster than the backoff, so that no attempt starves.
-    double age = 1 + (double) getWaitNanos(nowNanos) / SETTINGS.maxBackoffNanos();
-    priority =
-        load.priorities.drawPriority(age * age * age, session.getLoop().getRandom(), nowNanos);
-    isAdmitted = priority >= threshold;
-    if (isAdmitted) {
-      load.recordAdmission(priority);
+    ShardRouter router = session.getRouter();
+    for (T access : accesses) {
+      int shardId = shardIdGetter.applyAsInt(access);
+      if (isRead
+          && router.getPendingRequestCount() >= MAX_OUTAGE_REQUEST_COUNT
+          && router.getOverdueNanos(shardId) > MIN_OUTAGE_NANOS) {
+        return recordMissing(new Resource(Cause.OUTAGE, shardId, false));
+      }
+      if (!load.queues.isEmpty() && isQueuedBehind(createOverload(Cause.THRESHOLD, shardId))) {
+        return recordMissing(createOverload(Cause.THRESHOLD, shardId));
+      }
     }
+    long nowNanos = session.getNowNanos();
+    if ((!isBulk && isQueuedBehind(WINDOW))
+        || !load.window.hasCapacity(router.getPendingRequestCount(), timeoutNanos, nowNanos)) {
+      // The backlog of an outage stays in its queue, and so delays no transaction on other shards.
+      boolean isBacklog = missingResource != null && missingResource.cause() == Cause.OUTAGE;
+      missingResource = isBacklog ? missingResource : createOverload(Cause.WINDOW, 0);
+    } else {
+      priority = load.priorities.drawPriority(session.getLoop().getRandom(), nowNanos);
+      isAdmitted = priority >= findThreshold(accesses, shardIdGetter, nowNanos);
+      missingResource = isAdmitted ? null : createOverload(Cause.THRESHOLD, slowestShardId);
+    }
+    load.recordAdmission(isAdmitted, nowNanos);
     return isAdmitted;
   }
 
-  /**
-   * Handles a refusal by {@link #tryAdmit} or by a node. After a backoff, it calls {@code retry} or
-   * {@code refusalHandler}.
-   */
-  public void deferAttempt(
-      long deadlineNanos, Runnable retry, Consumer<RuntimeException> refusalHandler) {
-    long nowNanos = session.getNowNanos();
-    isAdmitted = false;
-    long refusalNanos = startWait(deadlineNanos);
-    if (isTokenMissing) {
-      session.getLoad().markWaitingForToken(this, hasSilentShard); // Shows no overload.
-    } else {
-      session.getLoad().recordDeferral(nowNanos);
-    }
-    boolean isLastBackoff = shouldShed();
-    long delayNanos =
-        session
-            .getLoad()
-            .backoff
-            .drawDelayNanos(
-                getWaitNanos(nowNanos),
-                /* mayJoinGroup= */ !isTokenMissing && !isLastBackoff,
-                isLastBackoff ? 0 : session.getLoad().getWaitingCount());
-    backoffEndTask =
-        () -> {
-          timer = null;
-          leaveBacklog();
-          boolean isExpired = session.getNowNanos() >= refusalNanos;
-          if ((isExpired || shouldShed()) && !session.isClosed()) {
-            refusalHandler.accept(createRefusal());
-          } else {
-            retry.run();
-          }
-        };
-    timer =
-        session.schedule(
-            Math.max(0, Math.min(refusalNanos - nowNanos, delayNanos)), backoffEndTask);
+  private Resource createOverload(Cause cause, int shardId) {
+    return new Resource(cause, shardId, /* isSheddable= */ !isBulk);
   }
 
-  /** Returns whether the attempt is refused before the time from {@link #startWait}. */
-  public boolean shouldShed() {
-    return isBulk ? session.getLoad().isSheddingBulk() : session.getLoad().isShedding();
+  private boolean isQueuedBehind(Resource resource) {
+    return !isResuming && load.queues.hasWaiters(resource);
+  }
+
+  private boolean recordMissing(Resource resource) {
+    missingResource = resource;
+    return false;
+  }
+
+  /** Also sets {@link #slowestShardId}. */
+  private <T> int findThreshold(
+      Collection<T> accesses, ToIntFunction<T> shardIdGetter, long nowNanos) {
+    int maxThreshold = -1;
+    for (T access : accesses) {
+      int shardId = shardIdGetter.applyAsInt(access);
+      int threshold = session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(nowNanos);
+      // The threshold of a leader that is too overloaded to reply is out of date.
+      if ((threshold > 0 || isResuming) && session.getRouter().getOverdueNanos(shardId) > 0) {
+        threshold = Integer.MAX_VALUE;
+      }
+      if (threshold > maxThreshold) {
+        maxThreshold = threshold;
+        slowestShardId = shardId;
+      }
+    }
+    return maxThreshold;
+  }
+
+  private int findShardId(KeyEntry entry) {
+    return session.findShardId(entry.key);
+  }
+
+  private boolean isShardSilent(KeyEntry entry) {
+    return session.getRouter().getOverdueNanos(findShardId(entry)) > MIN_SILENCE_NANOS;
+  }
+
+  /**
+   * Handles a refusal by {@link #tryAdmit} or by a node. Later it calls {@code newRetry} or {@code
+   * newRefusalHandler}.
+   */
+  public void deferAttempt(
+      long deadlineNanos, Runnable newRetry, Consumer<RuntimeException> newRefusalHandler) {
+    cancelWait();
+    retry = newRetry;
+    refusalHandler = newRefusalHandler;
+    boolean isRefusedByNode = missingResource == null;
+    if (missingResource == null) {
+      isAdmitted = false;
+      missingResource = createOverload(Cause.THRESHOLD, slowestShardId);
+    }
+    Resource resource = missingResource;
+    // The wait of finished reads is no part of a later one.
+    if (waitStartNanos == 0 || (isAdmitted && !isResuming)) {
+      waitStartNanos = session.getNowNanos();
+    }
+    boolean isRefused =
+        resource.cause() == Cause.OUTAGE ? !session.getLimiter().hasOutageCapacity() : shouldShed();
+    if (isRefused) {
+      expiryTimer = session.schedule(0, () -> endWait(createRefusal()));
+    } else {
+      load.queues.addWaiter(this, resource, isRefusedByNode);
+      long endNanos =
+          resource.cause() == Cause.OUTAGE ? deadlineNanos : computeRefusalNanos(deadlineNanos);
+      expiryTimer = session.schedule(session.getRemainingNanos(endNanos), this::expireWait);
+    }
+  }
+
+  private long computeRefusalNanos(long deadlineNanos) {
+    return isBulk
+        ? computeBulkRefusalNanos(waitStartNanos, deadlineNanos)
+        : TransactionLimiter.computeRefusalNanos(waitStartNanos, deadlineNanos);
+  }
+
+  /** A bulk transfer waits for nearly all of its timeout, because its caller is in no hurry. */
+  public static long computeBulkRefusalNanos(long waitStartNanos, long deadlineNanos) {
+    long runNanos =
+        Math.max((deadlineNanos - waitStartNanos) / 16, 4 * TransactionLimiter.MIN_RUN_NANOS);
+    return Math.max(
+        deadlineNanos - runNanos,
+        TransactionLimiter.computeRefusalNanos(waitStartNanos, deadlineNanos));
   }
 
   @Override
-  public void skipBackoff() {
-    if (timer != null) {
-      timer.cancel();
-      timer = session.schedule(0, backoffEndTask);
+  protected void resumeAttempt() {
+    cancelWait();
+    isResuming = true;
+    retry.run();
+    isResuming = false;
+  }
+
+  @Override
+  protected boolean tryShedAttempt() {
+    boolean isShed = shouldShed();
+    if (isShed) {
+      endWait(createRefusal());
+    }
+    return isShed;
+  }
+
+  private boolean shouldShed() {
+    long waitNanos = session.getNowNanos() - waitStartNanos;
+    return Objects.requireNonNull(missingResource).isSheddable()
+        && session
+            .getLimiter()
+            .shedding
+            .shouldRefuse(timeoutNanos, waitNanos, load.window.isBounded());
+  }
+
+  private void expireWait() {
+    Resource resource = Objects.requireNonNull(missingResource);
+    if (resource.isSheddable()) {
+      session.getLimiter().shedding.recordExpiry();
+    }
+    endWait(
+        resource.cause() == Cause.OUTAGE
+            ? session.createTimeoutException("the read", resource.shardId(), "no leader answers")
+            : createRefusal());
+  }
+
+  /** A closed session admits the attempt, which then fails like any other. */
+  private void endWait(RuntimeException failure) {
+    cancelWait();
+    if (session.isClosed()) {
+      retry.run();
+    } else {
+      refusalHandler.accept(failure);
     }
   }
 
-  /**
-   * Returns the time at which waiting ends. An attempt that started just before {@code
-   * deadlineNanos} would waste its work, and could end with an unknown outcome.
-   */
-  public long startWait(long deadlineNanos) {
-    session.getLoad().markWaiting(this);
-    // The wait of finished reads is no part of a later one, such as for a reservation.
-    if (waitStartNanos == 0 || (isAdmitted && priority == RequestFrame.ADMITTED)) {
-      waitStartNanos = session.getNowNanos();
+  /** Ends the wait without a call of either handler. */
+  void cancelWait() {
+    if (expiryTimer != null) {
+      expiryTimer.cancel();
+      expiryTimer = null;
+      leaveQueue();
     }
-    return StartQueue.computeRefusalNanos(waitStartNanos, deadlineNanos);
   }
 
-  public DatabaseOverloadedException createRefusal() {
-    long waitNanos = getWaitNanos(session.getNowNanos());
+  private DatabaseOverloadedException createRefusal() {
+    Resource resource = Objects.requireNonNull(missingResource);
+    String reason =
+        switch (resource.cause()) {
+          case THRESHOLD -> describeThreshold(resource.shardId());
+          case WINDOW -> "the session or its machine is overloaded";
+          case OUTAGE ->
+              "shard " + resource.shardId() + " is unavailable, and too many calls wait for it";
+          case BURST -> "the session has too many unanswered commits without reads";
+          case LARGE_COMMITS -> "the cluster is overloaded with large commits";
+        };
+    long waitMillis = TimeUnit.NANOSECONDS.toMillis(session.getNowNanos() - waitStartNanos);
     return new DatabaseOverloadedException(
-        "the cluster is overloaded; the transaction was not admitted within "
-            + TimeUnit.NANOSECONDS.toMillis(waitNanos)
-            + " ms");
+        reason + "; the transaction was not admitted within " + waitMillis + " ms");
+  }
+
+  private String describeThreshold(int shardId) {
+    EndpointLoad leaderLoad = session.getRouter().getLeaderLoad(shardId);
+    String node =
+        "node "
+            + session.getRouter().getLastLeaderNodeId(shardId)
+            + ", the leader of shard "
+            + shardId
+            + ",";
+    return switch (leaderLoad.getThresholdSource()) {
+      case LOOP -> "the event loop of " + node + " is overloaded";
+      case LOG -> "the replication of " + node + " is overloaded";
+      case PROXY -> "the proxy is overloaded";
+    };
   }
 
   public static DatabaseOverloadedException createLateRefusal() {
     return new DatabaseOverloadedException(
         "the cluster is overloaded; the rest of the timeout is too short for the commit");
-  }
-
-  /** Ends the backoff without a call of either handler. */
-  void cancelWait() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-      leaveBacklog();
-    }
-  }
-
-  /** Reports the end of the attempt or of its wait. May be called repeatedly. */
-  public void leaveBacklog() {
-    removeFromList();
-  }
-
-  private long getWaitNanos(long nowNanos) {
-    return waitStartNanos == 0 ? 0 : nowNanos - waitStartNanos;
   }
 }

@@ -51,7 +51,7 @@ public abstract class AttemptState {
     this.inheritedVersion = Math.max(session.versions.getTokenVersion(), context.getTokenVersion());
     long startVersion = session.versions.getVersion();
     this.intents = new IntentSet(session, context, accesses, expiryNanos);
-    this.admission = new Admission(session, context, this::isIdle);
+    this.admission = new Admission(session, context);
     this.reader =
         new ConsistentReader(
             session, intents, admission, startVersion, attemptNumber, expiryNanos, context);
@@ -103,12 +103,6 @@ public abstract class AttemptState {
   public void endAttempt() {
     intents.endClaims();
     cancelCalls();
-    admission.leaveBacklog();
-  }
-
-  /** A commit cancels the calls, and leaves the backlog with its result. */
-  private boolean isIdle() {
-    return !areCallsCancelled;
   }
 
   public void cancelCalls() {

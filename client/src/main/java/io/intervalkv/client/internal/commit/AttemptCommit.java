@@ -86,8 +86,7 @@ public final class AttemptCommit {
     } else if (admission.isCommitTooLate(accesses, deadlineNanos)) {
       refuseCommit(Admission.createLateRefusal());
     } else if (admission.tryAdmitCommit(accesses)) {
-      CommitReservation.runAfterReservation(
-          attempt, admission, deadlineNanos, this::claimBlindWrites);
+      CommitReservation.runAfterReservation(attempt, deadlineNanos, this::claimBlindWrites);
     } else {
       attempt.context.trace.startStage(Stage.ADMISSION);
       admission.deferAttempt(deadlineNanos, this::admitCommit, this::refuseCommit);

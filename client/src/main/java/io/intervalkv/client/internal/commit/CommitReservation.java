@@ -1,10 +1,12 @@
 package io.intervalkv.client.internal.commit;
 
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.internal.attempt.AccessSet;
 import io.intervalkv.client.internal.attempt.Admission;
 import io.intervalkv.client.internal.attempt.AttemptState;
 import io.intervalkv.client.internal.attempt.KeyEntry;
 import io.intervalkv.client.internal.attempt.ScanCall;
+import io.intervalkv.client.internal.limiter.TransactionLimiter;
 import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -17,6 +19,7 @@ import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Reserves the capacity for the large prepares of one attempt before it sends any value. Otherwise
@@ -32,7 +35,8 @@ final class CommitReservation {
 
   private final AttemptState attempt;
   private final Session session;
-  private final Admission admission;
+  private final long startNanos;
+  private final long deadlineNanos;
   private final Map<Integer, Integer> bytesByShardId;
   private final long refusalNanos;
   private final Runnable commit;
@@ -40,23 +44,24 @@ final class CommitReservation {
 
   private CommitReservation(
       AttemptState attempt,
-      Admission admission,
       Map<Integer, Integer> bytesByShardId,
       long deadlineNanos,
       Runnable commit) {
     this.attempt = attempt;
     this.session = attempt.session;
-    this.admission = admission;
+    this.startNanos = session.getNowNanos();
+    this.deadlineNanos = deadlineNanos;
     this.bytesByShardId = bytesByShardId;
     this.refusalNanos =
-        Math.min(admission.startWait(deadlineNanos), attempt.context.getRefusalNanos());
+        Math.min(
+            Admission.computeBulkRefusalNanos(startNanos, deadlineNanos),
+            attempt.context.getRefusalNanos());
     this.commit = commit;
     this.missingCount = bytesByShardId.size();
   }
 
   /** Runs {@code commit}, now or later. After a refusal, the attempt's reader has failed before. */
-  static void runAfterReservation(
-      AttemptState attempt, Admission admission, long deadlineNanos, Runnable commit) {
+  static void runAfterReservation(AttemptState attempt, long deadlineNanos, Runnable commit) {
     Map<Integer, Integer> bytesByShardId = findReservedBytes(attempt);
     if (bytesByShardId.isEmpty()) {
       commit.run();
@@ -64,8 +69,7 @@ final class CommitReservation {
       attempt.reader.failReader(Admission.createLateRefusal());
       commit.run();
     } else {
-      var reservation =
-          new CommitReservation(attempt, admission, bytesByShardId, deadlineNanos, commit);
+      var reservation = new CommitReservation(attempt, bytesByShardId, deadlineNanos, commit);
       bytesByShardId.forEach(
           (shardId, sizeBytes) ->
               reservation.sendRequest(shardId, sizeBytes, SETTINGS.minBackoffNanos()));
@@ -140,18 +144,14 @@ final class CommitReservation {
                 failAttempt(
                     session.isClosed() || session.getRouter().isShardUnavailable(shardId)
                         ? session.createTimeoutException("the commit", shardId, lastError)
-                        : admission.createRefusal());
+                        : createRefusal());
               }
             });
   }
 
   private void repeatRequest(int shardId, int sizeBytes, long sendNanos, long backoffNanos) {
-    attempt.context.setRefusalNanos(refusalNanos);
-    session.getLoad().recordDeferral(session.getNowNanos());
-    if (admission.shouldShed()) {
-      failAttempt(admission.createRefusal());
-      return;
-    }
+    attempt.context.setRefusalNanos(
+        Math.min(refusalNanos, TransactionLimiter.computeRefusalNanos(startNanos, deadlineNanos)));
     long dueNanos =
         sendNanos + session.getLoop().getRandom().nextLong(backoffNanos / 2, backoffNanos);
     session.schedule(
@@ -160,11 +160,18 @@ final class CommitReservation {
           if (session.isClosed()) {
             failAttempt(session.createClosedException());
           } else if (session.getRemainingNanos(refusalNanos) == 0) {
-            failAttempt(admission.createRefusal());
+            failAttempt(createRefusal());
           } else if (missingCount > 0) {
             sendRequest(shardId, sizeBytes, Math.min(2 * backoffNanos, SETTINGS.maxBackoffNanos()));
           }
         });
+  }
+
+  private DatabaseOverloadedException createRefusal() {
+    return new DatabaseOverloadedException(
+        "the cluster is overloaded with large commits; the transaction was not admitted within "
+            + TimeUnit.NANOSECONDS.toMillis(session.getNowNanos() - startNanos)
+            + " ms");
   }
 
   private void failAttempt(RuntimeException failure) {

@@ -44,7 +44,7 @@ public final class BurstBudget {
   }
 
   /** Doubles the tokens of a commit that has ended. */
-  void returnTokens(int count, long nowNanos) {
+  public void returnTokens(int count, long nowNanos) {
     updateTokens(nowNanos);
     tokenCount += 2 * count;
   }

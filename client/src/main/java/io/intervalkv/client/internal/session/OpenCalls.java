@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 @SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity, as intended.
 final class OpenCalls {
   private final Set<CompletableFuture<?>> results = new LinkedHashSet<>();
-  private volatile int callCount;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
   void addCall(CompletableFuture<?> result) {
@@ -25,20 +24,12 @@ final class OpenCalls {
     copyResults().forEach(result -> result.completeExceptionally(error));
   }
 
-  int getCallCount() {
-    return callCount;
-  }
-
   private synchronized boolean addResult(CompletableFuture<?> result) {
-    boolean isAdded = results.add(result);
-    callCount = results.size();
-    return isAdded;
+    return results.add(result);
   }
 
   private synchronized boolean removeResult(CompletableFuture<?> result) {
-    boolean isRemoved = results.remove(result);
-    callCount = results.size();
-    return isRemoved;
+    return results.remove(result);
   }
 
   private synchronized List<CompletableFuture<?>> copyResults() {

@@ -1,12 +1,14 @@
 package io.intervalkv.client.internal.session;
 
 import io.intervalkv.client.ClusterMismatchException;
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.internal.future.CommitGate;
 import io.intervalkv.client.internal.future.FutureRuntime;
 import io.intervalkv.client.internal.future.Futures;
 import io.intervalkv.client.internal.limiter.SessionLoad;
 import io.intervalkv.client.internal.limiter.StartQueue;
+import io.intervalkv.client.internal.limiter.TransactionLimiter;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.IntrusiveList;
@@ -26,7 +28,7 @@ abstract class SessionLoop {
   private final EventLoop loop;
   private final LoopAccess access;
   private final ShardRouter router;
-  private final StartQueue startQueue;
+  private final TransactionLimiter limiter;
   private final SessionLoad load;
   private final OpenCalls openCalls = new OpenCalls();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -39,8 +41,15 @@ abstract class SessionLoop {
     this.loop = loop;
     this.access = access;
     this.router = router;
-    this.startQueue = new StartQueue(loop, maxHeapBytes / 2, openCalls::getCallCount);
-    this.load = new SessionLoad(loop, startQueue);
+    this.limiter = new TransactionLimiter(loop, maxHeapBytes);
+    this.load = new SessionLoad(loop, limiter, () -> areAllShardsOverloaded(router, loop));
+  }
+
+  private static boolean areAllShardsOverloaded(ShardRouter router, EventLoop loop) {
+    long nowNanos = loop.getMonotonicNanos();
+    return router.getClusterMap().getDataShards().stream()
+        .allMatch(
+            shard -> router.getLeaderLoad(shard.shardId()).getAdmissionThreshold(nowNanos) > 0);
   }
 
   public long getNowNanos() {
@@ -53,6 +62,10 @@ abstract class SessionLoop {
 
   public ShardRouter getRouter() {
     return router;
+  }
+
+  public TransactionLimiter getLimiter() {
+    return limiter;
   }
 
   public SessionLoad getLoad() {
@@ -103,22 +116,36 @@ abstract class SessionLoop {
    * through the {@link StartQueue}. Its start handler must call {@link #runOperation}. It runs on
    * the calling thread only if the session is closed, but the refusal handler may always do so.
    */
-  public void submitNewCall(StartQueue.Call call, int sizeBytes, long deadlineNanos) {
+  public void submitNewCall(
+      CompletableFuture<?> result,
+      StartQueue.Call call,
+      TransactionLimiter.@Nullable BodyMemory memory,
+      long deadlineNanos) {
     if (isClosed()) {
       call.startHandler().run();
-    } else if (isLoopThread()) {
-      loop.execute(call.startHandler());
+      return;
+    }
+    DatabaseOverloadedException refusal = limiter.tryAcceptCall(result, memory);
+    if (isLoopThread()) {
+      loop.execute(
+          refusal == null ? call.startHandler() : () -> call.refusalHandler().accept(refusal));
+    } else if (refusal == null) {
+      limiter.startQueue.addCall(call, deadlineNanos);
     } else {
-      startQueue.addCall(call, sizeBytes, deadlineNanos);
+      call.refusalHandler().accept(refusal);
     }
   }
 
   /** Like {@link #submitOperation}, but an overloaded session fails {@code result} instead. */
   public void submitRefusableOperation(
-      CompletableFuture<?> result, int sizeBytes, long deadlineNanos, Runnable operation) {
+      CompletableFuture<?> result,
+      TransactionLimiter.@Nullable BodyMemory memory,
+      long deadlineNanos,
+      Runnable operation) {
     submitNewCall(
+        result,
         new StartQueue.Call(() -> runOperation(result, operation), result::completeExceptionally),
-        sizeBytes,
+        memory,
         deadlineNanos);
   }
 
@@ -249,7 +276,7 @@ abstract class SessionLoop {
       }
     } finally {
       openCalls.failCalls(internalError == null ? createClosedException() : internalError);
-      startQueue.close();
+      limiter.startQueue.close();
     }
   }
 

@@ -29,14 +29,12 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
   private final CompletableFuture<EnumerationPage> result;
 
   private EnumerationCall(
-      Session session,
-      EnumerationCursor cursor,
-      long startNanos,
-      CompletableFuture<EnumerationPage> result) {
+      Session session, EnumerationCursor cursor, CompletableFuture<EnumerationPage> result) {
     Key lastKey = cursor.lastKey();
     this.session = session;
     this.cursor = cursor;
-    this.admission = Admission.createForRead(session, startNanos, /* isBulk= */ true);
+    this.admission =
+        new Admission(session, session.getOptions().timeout().toNanos(), /* isBulk= */ true);
     this.shard =
         session
             .getRouter()
@@ -59,13 +57,12 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
                 lastKey == null,
                 maxRowCount,
                 isAllNamespaces);
-    long startNanos = session.getNowNanos();
     long deadlineNanos = session.computeDeadlineNanos();
     CompletableFuture<EnumerationPage> result = new CompletableFuture<>();
     session.submitOperation(
         result,
         () -> {
-          EnumerationCall call = new EnumerationCall(session, cursor, startNanos, result);
+          EnumerationCall call = new EnumerationCall(session, cursor, result);
           if ((lastKey == null && call.shard.range().start() != cursor.hashRange().start())
               || call.shard.range().end() > cursor.hashRange().end()) {
             // A shard enumerates its whole range, so another cursor would repeat these rows.
@@ -98,7 +95,6 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
 
   @Override
   public void handleReply(Reply reply) {
-    admission.leaveBacklog();
     if (reply instanceof Reply.ScanReply page) {
       session.versions.raiseVersion(cursor.snapshotToken().version());
       List<VersionedValue> rows =
@@ -112,7 +108,6 @@ final class EnumerationCall implements ShardRequester.ReplyHandler {
 
   @Override
   public void handleTimeout(String lastError) {
-    admission.leaveBacklog();
     result.completeExceptionally(
         session.createTimeoutException("the enumeration", shard.shardId(), lastError));
   }

@@ -10,7 +10,6 @@ import io.intervalkv.client.VersionedValue;
 import io.intervalkv.client.internal.attempt.Admission;
 import io.intervalkv.client.internal.future.CallGroup;
 import io.intervalkv.client.internal.future.CommitGate;
-import io.intervalkv.client.internal.limiter.StartQueue;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
@@ -235,15 +234,12 @@ public final class SnapshotReader implements SnapshotTransaction {
   private <T> CompletableFuture<T> submitCall(
       List<Key> firstKeys, BiConsumer<SnapshotCall, Consumer<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    long startNanos = session.getNowNanos();
-    long deadlineNanos = startNanos + timeoutNanos;
-    Admission admission = Admission.createForRead(session, startNanos, /* isBulk= */ false);
+    long deadlineNanos = session.getNowNanos() + timeoutNanos;
+    Admission admission = new Admission(session, timeoutNanos, /* isBulk= */ false);
     Consumer<T> resultHandler =
-        value -> {
-          admission.leaveBacklog();
-          session.versions.acknowledgeVersion(
-              version, () -> result.complete(value), result::completeExceptionally);
-        };
+        value ->
+            session.versions.acknowledgeVersion(
+                version, () -> result.complete(value), result::completeExceptionally);
     LongConsumer start =
         startVersion ->
             new SnapshotCall(
@@ -253,17 +249,14 @@ public final class SnapshotReader implements SnapshotTransaction {
                     options,
                     admission,
                     call -> operation.accept(call, resultHandler),
-                    error -> {
-                      admission.leaveBacklog();
-                      failCall(result, error);
-                    })
+                    error -> failCall(result, error))
                 .startCall(firstKeys);
     if (options.cancellationHandle() != null) {
       CallGroup.addCall(options, result, new CommitGate(() -> result.cancel(false)));
     }
     session.submitRefusableOperation(
         result,
-        StartQueue.CALL_BYTES,
+        /* memory= */ null,
         deadlineNanos,
         () -> {
           waitingCalls.add(() -> resolveStartVersion(deadlineNanos, start));

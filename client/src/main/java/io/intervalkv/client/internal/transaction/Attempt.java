@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class Attempt extends AttemptState implements Transaction, TracedTransaction {
   private static final Logger LOGGER = LoggerFactory.getLogger(Attempt.class);
 
-  /** Null for a retry, and for an attempt that began on the loop. */
+  /** Null if a runner has passed the limiter, and for an attempt that began on the loop. */
   private final @Nullable AttemptStart attemptStart;
 
   private volatile @Nullable Consumer<CommitResult> resultListener;
@@ -50,7 +50,7 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
       Session session, AttemptContext context, int attemptNumber, @Nullable CommitGate runnerGate) {
     super(session, context, attemptNumber, runnerGate);
     this.attemptStart =
-        attemptNumber > 1 || session.isLoopThread() ? null : new AttemptStart(session);
+        context.hasRunner() || session.isLoopThread() ? null : new AttemptStart(session);
   }
 
   @Override
@@ -117,18 +117,22 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
    * Like {@link Session#submitOperation}. If the session refuses to start this attempt, {@code
    * refusalHandler} runs instead, on any thread.
    */
-  void submitOperation(
+  private void submitOperation(
       CompletableFuture<?> result,
       Runnable operation,
       Consumer<DatabaseOverloadedException> refusalHandler) {
     if (attemptStart == null
         || !attemptStart.tryQueueCall(
+            result,
             new StartQueue.Call(
                 () -> session.runOperation(result, operation),
                 resultListener == null
                     ? refusalHandler
                     : refusal -> refuseOnLoop(result, operation, refusal)),
             context.getDeadlineNanos())) {
+      if (!context.hasRunner()) {
+        session.getLimiter().countCall(result, /* memory= */ null);
+      }
       session.submitOperation(result, operation);
     }
   }

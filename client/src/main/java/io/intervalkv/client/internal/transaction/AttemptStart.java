@@ -5,6 +5,7 @@ import io.intervalkv.client.internal.limiter.StartQueue;
 import io.intervalkv.client.internal.session.Session;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * are made meanwhile start or are refused with that one, in their order. Thread-safe.
  */
 final class AttemptStart {
-  /** The estimated heap use of a small attempt and its first call. */
-  private static final int ATTEMPT_BYTES = 3 * StartQueue.CALL_BYTES;
-
   private final Session session;
 
   /** Gets no more elements once {@link #hasLeftQueue} is set. */
@@ -28,7 +26,7 @@ final class AttemptStart {
   }
 
   /** Returns false, and runs no handler of {@code call}, if the attempt has started already. */
-  boolean tryQueueCall(StartQueue.Call call, long deadlineNanos) {
+  boolean tryQueueCall(CompletableFuture<?> result, StartQueue.Call call, long deadlineNanos) {
     int waitingCount = addWaitingCall(call);
     if (waitingCount == 0) {
       if (refusal == null) {
@@ -38,8 +36,9 @@ final class AttemptStart {
     } else if (waitingCount == 1) {
       try {
         session.submitNewCall(
+            result,
             new StartQueue.Call(() -> leaveQueue(null), this::leaveQueue),
-            ATTEMPT_BYTES,
+            /* memory= */ null,
             deadlineNanos);
       } catch (Throwable error) {
         synchronized (this) {

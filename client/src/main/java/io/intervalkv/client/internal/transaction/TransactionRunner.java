@@ -18,7 +18,7 @@ import io.intervalkv.client.internal.commit.OutcomeQuery;
 import io.intervalkv.client.internal.future.CallGroup;
 import io.intervalkv.client.internal.future.CommitGate;
 import io.intervalkv.client.internal.future.Futures;
-import io.intervalkv.client.internal.limiter.StartQueue;
+import io.intervalkv.client.internal.limiter.TransactionLimiter.BodyMemory;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
@@ -30,7 +30,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +49,9 @@ public final class TransactionRunner<T extends @Nullable Object> {
   private final CompletableFuture<TransactionResult<T>> result = gate.createResult();
   private int attemptCount;
 
+  /** Set before the first attempt. */
+  private @Nullable BodyMemory memory;
+
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   /** The budget that paid for the present attempt; null for the first attempt. */
@@ -65,8 +67,12 @@ public final class TransactionRunner<T extends @Nullable Object> {
   }
 
   /** Identifies the application's {@code body}, if the caller runs a wrapper of it. */
-  void setApplicationBody(Object body) {
+  BodyMemory setApplicationBody(Object body) {
     context.setBodyClass(body.getClass());
+    if (memory == null) {
+      memory = session.getLimiter().getBodyMemory(body.getClass());
+    }
+    return memory;
   }
 
   public CommitGate getCommitGate() {
@@ -85,50 +91,55 @@ public final class TransactionRunner<T extends @Nullable Object> {
 
   /** Runs {@code body} on the calling thread. The returned future is complete. */
   public CompletableFuture<TransactionResult<T>> runBlocking(Function<? super Attempt, T> body) {
-    context.setBodyClass(body.getClass());
+    BodyMemory bodyMemory = setApplicationBody(body);
     if (session.isClosed()) {
       result.completeExceptionally(session.createClosedException());
     }
-    session.watchCall(result, gate);
     CallGroup.addCall(context.getOptions(), result, gate);
+    DatabaseOverloadedException refusal =
+        session.getLimiter().acceptBlockingCall(result, bodyMemory, context.getDeadlineNanos());
+    if (refusal != null) {
+      result.completeExceptionally(refusal);
+      return result;
+    }
+    session.watchCall(result, gate);
     while (checkRunning()) {
       Attempt attempt = createAttempt();
       CompletableFuture<Boolean> attemptEnd = result.handle((value, error) -> true);
       Runnable retry = () -> attemptEnd.complete(true);
       Runnable completionTask;
-      Consumer<DatabaseOverloadedException> refusalHandler = result::completeExceptionally;
       try {
         T value = body.apply(attempt);
         context.trace.startCommit();
         completionTask = () -> commitAttempt(attempt, value, retry);
       } catch (Throwable error) {
         completionTask = () -> handleBodyError(attempt, error, retry);
-        refusalHandler = refusal -> result.completeExceptionally(Futures.unwrapError(error));
+        if (error instanceof DatabaseUnavailableException && error.getCause() == null) {
+          // No retry follows, and a wait would put a virtual thread behind all runnable ones again.
+          session.submitOperation(result, completionTask);
+          result.completeExceptionally(error);
+          break;
+        }
       }
-      awaitAttemptEnd(attempt, completionTask, refusalHandler, attemptEnd);
+      awaitAttemptEnd(completionTask, attemptEnd);
     }
     return result;
   }
 
-  private void awaitAttemptEnd(
-      Attempt attempt,
-      Runnable completionTask,
-      Consumer<DatabaseOverloadedException> refusalHandler,
-      CompletableFuture<Boolean> attemptEnd) {
+  private void awaitAttemptEnd(Runnable completionTask, CompletableFuture<Boolean> attemptEnd) {
     session.awaitResult(
         () -> {
-          attempt.submitOperation(result, completionTask, refusalHandler);
+          session.submitOperation(result, completionTask);
           return attemptEnd;
         });
   }
 
   public CompletableFuture<TransactionResult<T>> runAsync(
       Function<? super Attempt, CompletionStage<T>> body) {
-    context.setBodyClass(body.getClass());
-    int sizeBytes = StartQueue.CALL_BYTES * (context.getOptions().idempotencyKey() == null ? 1 : 2);
+    BodyMemory bodyMemory = setApplicationBody(body);
     CallGroup.addCall(context.getOptions(), result, gate);
     session.submitRefusableOperation(
-        result, sizeBytes, context.getDeadlineNanos(), () -> startAttempt(body));
+        result, bodyMemory, context.getDeadlineNanos(), () -> startAttempt(body));
     return result;
   }
 
@@ -163,6 +174,7 @@ public final class TransactionRunner<T extends @Nullable Object> {
       handleBodyError(attempt, error, retry);
       return;
     }
+    recordValueBytes(attempt, /* isFinal= */ false);
     EventLoop.Timer bodyTimer =
         session.schedule(
             Math.max(0, getRemainingNanos()) + BODY_GRACE_NANOS, () -> handleBodyTimeout(attempt));
@@ -219,7 +231,12 @@ public final class TransactionRunner<T extends @Nullable Object> {
     }
   }
 
+  private void recordValueBytes(Attempt attempt, boolean isFinal) {
+    Objects.requireNonNull(memory).recordValueBytes(attempt.accesses.getSizeBytes(), isFinal);
+  }
+
   private void commitAttempt(Attempt attempt, T value, Runnable retry) {
+    recordValueBytes(attempt, /* isFinal= */ true);
     if (!checkRunning()) {
       attempt.endAttempt();
       return;
