@@ -1,21 +1,26 @@
 package io.intervalkv.client;
 
+import io.intervalkv.protocol.CrcSuffix;
+import io.intervalkv.protocol.Digests;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 
 /** Names one request, so that repeating it from any process applies it only once. */
 public final class IdempotencyKey {
   public static final int MAX_SCOPE_BYTES = 64;
 
+  /** With the 32 bits of the hash position, two keys collide with a probability of 2^-96. */
+  private static final int NAME_DIGEST_BYTES = 8;
+
+  private final Key namedKey;
   private final Key rowKey;
   private final byte[] fingerprint;
   private final boolean ownsUnscopedName;
 
   /**
    * @param scope names the application and the operation, such as {@code billing.charge}; 1 to 64
-   *     bytes in UTF-8. Keys with different scopes are independent. Each row stores it.
+   *     bytes in UTF-8. Keys with different scopes are independent.
    * @param name unique for the request within {@code scope}, such as an order id; not empty
    * @param request the request's content. Only a digest is stored.
    */
@@ -28,23 +33,26 @@ public final class IdempotencyKey {
     if (name.isEmpty()) {
       throw new IllegalArgumentException("the name of an idempotency key is empty");
     }
-    // The name alone selects the shard, which therefore also has the name's row without a scope.
-    this.rowKey = Key.of(name, scope).withNamespace(Key.IDEMPOTENCY_NAMESPACE);
+    this.namedKey = Key.of(name, scope).withNamespace(Key.NAMED_IDEMPOTENCY_NAMESPACE);
     Limits.checkLimit(
         "size in bytes of the scope of an idempotency key",
-        rowKey.getSort().length,
+        namedKey.getSort().length,
         MAX_SCOPE_BYTES);
-    try {
-      this.fingerprint = MessageDigest.getInstance("SHA-256").digest(request);
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException("the Java platform must provide SHA-256", exception);
-    }
+    // The suffix gives the row the hash position of the name, so that one shard has the rows of
+    // all releases. The encoding of a key delimits its parts.
+    byte[] partition =
+        CrcSuffix.appendSuffix(
+            Arrays.copyOf(Digests.computeDigest(namedKey.encodeToBytes()), NAME_DIGEST_BYTES),
+            CrcSuffix.computeChecksum(namedKey.getPartition()));
+    this.rowKey = Key.of(Key.IDEMPOTENCY_NAMESPACE, partition, new byte[0]);
+    this.fingerprint = Digests.computeDigest(request);
     this.ownsUnscopedName = false;
   }
 
-  private IdempotencyKey(Key rowKey, byte[] fingerprint, boolean ownsUnscopedName) {
-    this.rowKey = rowKey;
-    this.fingerprint = fingerprint;
+  private IdempotencyKey(IdempotencyKey other, boolean ownsUnscopedName) {
+    this.namedKey = other.namedKey;
+    this.rowKey = other.rowKey;
+    this.fingerprint = other.fingerprint;
     this.ownsUnscopedName = ownsUnscopedName;
   }
 
@@ -54,7 +62,7 @@ public final class IdempotencyKey {
    * Declare it for each operation that used idempotency keys with 0.1.0, and for no other.
    */
   public IdempotencyKey withUnscopedName() {
-    return new IdempotencyKey(rowKey, fingerprint, /* ownsUnscopedName= */ true);
+    return new IdempotencyKey(this, /* ownsUnscopedName= */ true);
   }
 
   /** See {@link #withUnscopedName}. */
@@ -65,6 +73,11 @@ public final class IdempotencyKey {
   /** Returns the key of the row that stores the fingerprint and the result. */
   public Key getRowKey() {
     return rowKey;
+  }
+
+  /** Returns the name as a partition key, and the scope as its sort key. */
+  public Key getNamedKey() {
+    return namedKey;
   }
 
   public byte[] getFingerprint() {

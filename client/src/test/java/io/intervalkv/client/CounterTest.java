@@ -83,8 +83,8 @@ class CounterTest extends ScriptedSessionFixture {
     var second =
         database.runTransactionForResultAsync(options, ResultCodec.STRING, CounterTest::takeUnit);
     ReadResult absent = new ReadResult(null, 0, 0, 9);
-    answerRead(rowShardId, absent, absent);
-    answerRead(rowShardId, absent, absent);
+    answerRead(rowShardId, absent, absent, absent);
+    answerRead(rowShardId, absent, absent, absent);
     List<KeyAccess> accesses = answerState(Prepare.class, rowShardId, createVote(15)).accesses();
     if (rowShardId != 1) {
       answerState(Prepare.class, 1, createVote(15));
@@ -92,10 +92,10 @@ class CounterTest extends ScriptedSessionFixture {
     ReadResult row = new ReadResult(accesses.get(0).value(), 15, 15, 19);
     answerState(Prepare.class, 1, REJECTION);
     answerRead(1, createCounterRead(0, 15, 19));
-    ReadResult unscopedRow = new ReadResult(null, 0, 0, 19);
-    assertThat(answerRead(rowShardId, row, unscopedRow).atVersion()).isEqualTo(15);
+    ReadResult namedRow = new ReadResult(null, 0, 0, 19);
+    assertThat(answerRead(rowShardId, row, namedRow, namedRow).atVersion()).isEqualTo(15);
     loop.advanceMillis(2);
-    answerRead(rowShardId, row, unscopedRow);
+    answerRead(rowShardId, row, namedRow, namedRow);
     assertThat(getResult(first))
         .isEqualTo(new TransactionResult<>("taken", OptionalLong.of(15), 1, false));
     assertThat(getResult(second))

@@ -140,7 +140,8 @@ class GatewayIdempotencyTest {
       database.runTransaction(
           transaction -> {
             transaction.restoreRow(
-                Key.of("unscoped").withNamespace(Key.IDEMPOTENCY_NAMESPACE), new Value.Bytes(row));
+                Key.of("unscoped").withNamespace(Key.NAMED_IDEMPOTENCY_NAMESPACE),
+                new Value.Bytes(row));
             return true;
           });
     }

@@ -23,7 +23,13 @@ public final class Key implements Encodable, Comparable<Key> {
       RESERVED_NAMESPACE_PREFIX.getBytes(StandardCharsets.UTF_8);
 
   /** Reserved for the rows of idempotency keys, which shards delete after a retention period. */
-  public static final String IDEMPOTENCY_NAMESPACE = "intervalkv.idempotency";
+  public static final String IDEMPOTENCY_NAMESPACE = "intervalkv.requests";
+
+  /** The same for the rows of releases up to 0.2.0, which have whole names as their keys. */
+  public static final String NAMED_IDEMPOTENCY_NAMESPACE = "intervalkv.idempotency";
+
+  /** Abbreviates {@link #IDEMPOTENCY_NAMESPACE} in each of its many rows. It is not UTF-8. */
+  private static final byte IDEMPOTENCY_ABBREVIATION = (byte) 0xFF;
 
   private static final byte[] EMPTY = new byte[0];
 
@@ -53,7 +59,7 @@ public final class Key implements Encodable, Comparable<Key> {
     if (namespace.isEmpty()) {
       throw new IllegalArgumentException("namespace is empty");
     }
-    byte[] name = namespace.equals(DEFAULT_NAMESPACE) ? EMPTY : encodeText(namespace);
+    byte[] name = namespace.equals(DEFAULT_NAMESPACE) ? EMPTY : encodeNamespace(namespace);
     checkSize(name.length, partition.length, sort.length);
     BinaryWriter writer =
         new BinaryWriter(name.length + partition.length + sort.length + 2 * Long.BYTES);
@@ -61,6 +67,13 @@ public final class Key implements Encodable, Comparable<Key> {
     writer.writeBytes(partition);
     writer.writeBytes(sort);
     return new Key(writer.toByteArray(), name.length, partition.length, sort.length);
+  }
+
+  /** Returns the bytes of {@code namespace} in a key, unless it is the default one. */
+  public static byte[] encodeNamespace(String namespace) {
+    return namespace.equals(IDEMPOTENCY_NAMESPACE)
+        ? new byte[] {IDEMPOTENCY_ABBREVIATION}
+        : encodeText(namespace);
   }
 
   /** Returns the key with this UTF-8 partition key and no sort key, in the default namespace. */
@@ -121,17 +134,30 @@ public final class Key implements Encodable, Comparable<Key> {
   }
 
   public String getNamespace() {
+    if (hasIdempotencyAbbreviation()) {
+      return IDEMPOTENCY_NAMESPACE;
+    }
     return namespaceLength == 0
         ? DEFAULT_NAMESPACE
         : new String(
             encoding, getNamespaceEnd() - namespaceLength, namespaceLength, StandardCharsets.UTF_8);
   }
 
+  private boolean hasIdempotencyAbbreviation() {
+    return namespaceLength == 1 && encoding[1] == IDEMPOTENCY_ABBREVIATION;
+  }
+
+  /** Returns whether this is the row of an idempotency key, in the format of any release. */
+  public boolean isIdempotencyRow() {
+    return hasIdempotencyAbbreviation() || getNamespace().equals(NAMED_IDEMPOTENCY_NAMESPACE);
+  }
+
   public boolean isInReservedNamespace() {
     int start = getNamespaceEnd() - namespaceLength;
     int length = RESERVED_PREFIX_BYTES.length;
-    return namespaceLength >= length
-        && Arrays.equals(encoding, start, start + length, RESERVED_PREFIX_BYTES, 0, length);
+    return hasIdempotencyAbbreviation()
+        || (namespaceLength >= length
+            && Arrays.equals(encoding, start, start + length, RESERVED_PREFIX_BYTES, 0, length));
   }
 
   public byte[] getPartition() {
@@ -243,7 +269,7 @@ public final class Key implements Encodable, Comparable<Key> {
     Key key = new Key(encoding, namespaceLength, partitionLength, sortLength);
     if (!key.hasCanonicalNamespace()) {
       throw new MalformedDataException(
-          "invalid key: the namespace is not UTF-8, or is the default one without abbreviation");
+          "invalid key: the namespace is not UTF-8, or lacks its abbreviation");
     }
     return key;
   }
@@ -266,12 +292,14 @@ public final class Key implements Encodable, Comparable<Key> {
     int start = end - namespaceLength;
     for (int index = start; index < end; index++) {
       if (encoding[index] < 0) {
-        byte[] name = encodeText(getNamespace());
+        byte[] name = encodeNamespace(getNamespace());
         return Arrays.equals(encoding, start, end, name, 0, name.length);
       }
     }
-    return namespaceLength != DEFAULT_NAMESPACE.length()
-        || !getNamespace().equals(DEFAULT_NAMESPACE);
+    return (namespaceLength != DEFAULT_NAMESPACE.length()
+            || !getNamespace().equals(DEFAULT_NAMESPACE))
+        && (namespaceLength != IDEMPOTENCY_NAMESPACE.length()
+            || !getNamespace().equals(IDEMPOTENCY_NAMESPACE));
   }
 
   /** Orders by namespace, then by the unsigned bytes of the partition key and the sort key. */

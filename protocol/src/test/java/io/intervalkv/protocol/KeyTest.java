@@ -35,12 +35,26 @@ class KeyTest {
     "intervalkv,false",
     "intervalkv.,true",
     "intervalkv.idempotency,true",
+    "intervalkv.requests,true",
     "intervalkv-backup,false",
     "my.intervalkv.,false"
   })
   void detectsReservedNamespaces(String namespace, boolean isExpected) {
     assertThat(Key.of(".intervalkv.").withNamespace(namespace).isInReservedNamespace())
         .isEqualTo(isExpected);
+  }
+
+  @Test
+  void acceptsTheNamespaceOfIdempotencyRowsOnlyAsItsAbbreviation() {
+    Key key = Key.of("k").withNamespace(Key.IDEMPOTENCY_NAMESPACE);
+    assertThat(key.encodeToBytes()).containsExactly(1, 0xFF, 1, 'k', 0);
+    assertThat(Key.decode(new BinaryReader(key.encodeToBytes())).getNamespace())
+        .isEqualTo(Key.IDEMPOTENCY_NAMESPACE);
+
+    byte[] spelled = Key.of("k").withNamespace("intervalkv.requestz").encodeToBytes();
+    spelled[Key.IDEMPOTENCY_NAMESPACE.length()] = 's';
+    assertThatThrownBy(() -> Key.decode(new BinaryReader(spelled)))
+        .hasMessageContaining("abbreviation");
   }
 
   @Test
@@ -100,7 +114,8 @@ class KeyTest {
     "8000016100,shortest form",
     "0081006100,shortest form",
     "0764656661756c74016100,namespace",
-    "01ff016100,namespace",
+    "01fe016100,namespace",
+    "02ffff016100,namespace",
     "02c181016100,namespace"
   })
   void refusesEncodingThatIsNotCanonical(String encodingHex, String expectedCause) {

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -71,6 +72,35 @@ class IdempotencyTest extends ScriptedClusterFixture {
     assertThat(readFreeSlots()).isEqualTo(1);
     assertThat(cluster.waitForResult(runRequest(OPTIONS, this::bookSlot))).isEqualTo("booked");
     assertThat(readFreeSlots()).isZero();
+  }
+
+  /** The stored form must stay, or a later release would run a stored request again. */
+  @Test
+  void storesDigestsOnTheShardOfTheName() {
+    IdempotencyKey key = Objects.requireNonNull(OPTIONS.idempotencyKey());
+    cluster.waitForResult(runRequest(OPTIONS, _ -> CompletableFuture.completedFuture("bin 17")));
+
+    assertThat(key.getRowKey().getHashPosition()).isEqualTo(Key.of(NAME).getHashPosition());
+    assertThat(HexFormat.of().formatHex(key.getRowKey().encodeToBytes()))
+        .startsWith("01ff0cd5516820dece2cc3");
+    assertThat(cluster.waitForResult(database.beginTransaction().getAsync(key.getRowKey())))
+        .contains(HexFormat.of().parseHex("f56033c55c05f43f62696e203137"));
+  }
+
+  @Test
+  void replaysNoResultOfAnotherNameWhoseRowKeyCollides() {
+    TransactionOptions otherOptions = createOptions("billing", REQUEST);
+    cluster.waitForResult(runRequest(OPTIONS, _ -> CompletableFuture.completedFuture("bin 17")));
+    Key rowKey = Objects.requireNonNull(OPTIONS.idempotencyKey()).getRowKey();
+    byte[] row = cluster.waitForResult(database.beginTransaction().getAsync(rowKey)).orElseThrow();
+    commitWrites(
+        transaction ->
+            transaction.restoreRow(
+                Objects.requireNonNull(otherOptions.idempotencyKey()).getRowKey(),
+                new Value.Bytes(row)));
+
+    assertThat(waitForError(runRequest(otherOptions, this::bookSlot)))
+        .isInstanceOf(IdempotencyMismatchException.class);
   }
 
   @Test

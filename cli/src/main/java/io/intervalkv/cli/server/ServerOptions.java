@@ -14,6 +14,7 @@ import io.intervalkv.server.node.MemoryLimit;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.server.runtime.LoopCounts;
+import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.transport.tls.ListenerPolicy;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Path;
@@ -26,6 +27,8 @@ import picocli.CommandLine.Option;
 
 /** The settings of one node. Each flag is also a key of the configuration file. */
 final class ServerOptions {
+  /** A fence must outlast each delayed prepare request of the calls that it has ended. */
+  private static final int MIN_IDEMPOTENCY_RETENTION_SECONDS = 600;
 
   private static final int MAX_WARMUP_SECONDS = 60;
 
@@ -118,6 +121,13 @@ final class ServerOptions {
   int rebuildDelaySeconds = (int) MembershipSettings.DEFAULT.rebuildDelay().toSeconds();
 
   @Option(
+      names = "--idempotency-retention",
+      paramLabel = "SECONDS",
+      description =
+          "How long the result of an idempotency key is kept, at least 600. Each node applies its value to the shards that it leads. Default: ${DEFAULT-VALUE}.")
+  int idempotencyRetentionSeconds = (int) ShardSettings.DEFAULT_IDEMPOTENCY_RETENTION.toSeconds();
+
+  @Option(
       names = "--snapshot-mib-per-second",
       paramLabel = "MIB",
       description =
@@ -172,6 +182,13 @@ final class ServerOptions {
         .withSnapshotRate((long) snapshotMebibytesPerSecond << 20);
   }
 
+  private ShardSettings createShardSettings() {
+    ArgumentChecks.checkMinimum(
+        "--idempotency-retention", idempotencyRetentionSeconds, MIN_IDEMPOTENCY_RETENTION_SECONDS);
+    return ShardSettings.DEFAULT.withIdempotencyRetention(
+        Duration.ofSeconds(idempotencyRetentionSeconds));
+  }
+
   private ClusterSource createClusterSource(NodeAddress address) {
     if (joinAddresses == null) {
       List<NodeAddress> nodes =
@@ -209,6 +226,7 @@ final class ServerOptions {
             NodeConfig.MIN_MEMORY_BUDGET_BYTES,
             NodeTuning.DEFAULT
                 .withMembership(createMembershipSettings())
+                .withShard(createShardSettings())
                 .withSlowThreshold(monitoringOptions.getSlowThreshold()));
     long heapBytes = Runtime.getRuntime().maxMemory();
     return config

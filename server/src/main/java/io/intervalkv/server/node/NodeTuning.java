@@ -105,6 +105,21 @@ public record NodeTuning(
         newEntryBufferBytes);
   }
 
+  public NodeTuning withShard(ShardSettings newShard) {
+    return new NodeTuning(
+        raft,
+        log,
+        stateStore,
+        failureDetection,
+        newShard,
+        repair,
+        requestLimits,
+        maxReplayBytes,
+        slowThreshold,
+        membership,
+        entryBufferBytes);
+  }
+
   public NodeTuning withMembership(MembershipSettings newMembership) {
     return new NodeTuning(
         raft,

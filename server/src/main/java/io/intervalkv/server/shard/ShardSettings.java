@@ -35,17 +35,35 @@ public record ShardSettings(
   /** Covers the drift of monotonic clocks, and the time from a commit to its acknowledgement. */
   private static final Duration CLOCK_ERROR_MARGIN = Duration.ofMinutes(1);
 
+  public static final Duration DEFAULT_IDEMPOTENCY_RETENTION = Duration.ofHours(24);
+
   public static final ShardSettings DEFAULT =
       new ShardSettings(
           Duration.ofSeconds(40),
           Duration.ofSeconds(60),
           Duration.ofHours(24).plus(CLOCK_ERROR_MARGIN),
           Duration.ofDays(30).plus(CLOCK_ERROR_MARGIN),
-          Duration.ofHours(24).plus(CLOCK_ERROR_MARGIN),
+          DEFAULT_IDEMPOTENCY_RETENTION.plus(CLOCK_ERROR_MARGIN),
           Duration.ofSeconds(2),
           Duration.of(Limits.MAX_CLOCK_LEAD_MICROS, ChronoUnit.MICROS),
           Duration.ofMillis(500),
           16_384,
           4 * 1024,
           256 * 1024);
+
+  /** Returns these settings with rows of idempotency keys that last at least {@code retention}. */
+  public ShardSettings withIdempotencyRetention(Duration retention) {
+    return new ShardSettings(
+        versionRetention,
+        prepareRetention,
+        outcomeRetention,
+        resolvedOutcomeRetention,
+        retention.plus(CLOCK_ERROR_MARGIN),
+        maintenanceInterval,
+        maxClockLead,
+        recoveryDelay,
+        outcomeSlotCount,
+        maxCachedValueBytes,
+        valueFragmentBytes);
+  }
 }

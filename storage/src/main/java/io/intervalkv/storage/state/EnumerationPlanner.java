@@ -1,5 +1,6 @@
 package io.intervalkv.storage.state;
 
+import io.intervalkv.protocol.CrcSuffix;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.storage.engine.StorageEngine;
@@ -20,9 +21,6 @@ final class EnumerationPlanner {
   private static final long STORED_BYTES_FACTOR = 64;
 
   private static final long MAX_NAMESPACE_HASH = 0xFFFF_FFFFL;
-
-  /** That of CRC-32C, with the lowest degree in the highest bit. */
-  private static final int CRC_POLYNOMIAL = 0x82F63B78;
 
   /** The page reads below {@code endPosition}, and its cursor is at or above {@code position}. */
   record PageEnd(long position, long endPosition) {}
@@ -109,18 +107,11 @@ final class EnumerationPlanner {
 
   /** Returns an ASCII name with {@code namespaceHash}. The real one may be in no readable row. */
   static String findNamespace(int namespaceHash) {
-    // Undoes the shifts of the last 4 bytes, which were combined with the register by XOR.
-    int register = ~namespaceHash;
-    for (int bitCount = 0; bitCount < Integer.SIZE; bitCount++) {
-      register = register < 0 ? ((register ^ CRC_POLYNOMIAL) << 1) | 1 : register << 1;
-    }
     for (int number = 0; ; number++) {
-      String prefix = Integer.toString(number);
-      int suffix = register ^ ~RowFormat.computeNamespaceHash(prefix);
-      if ((suffix & 0x80808080) == 0) {
-        byte[] bytes =
-            ByteBuffer.allocate(Integer.BYTES).putInt(Integer.reverseBytes(suffix)).array();
-        return prefix + new String(bytes, StandardCharsets.US_ASCII);
+      byte[] prefix = Integer.toString(number).getBytes(StandardCharsets.US_ASCII);
+      byte[] name = CrcSuffix.appendSuffix(prefix, namespaceHash);
+      if ((ByteBuffer.wrap(name).getInt(prefix.length) & 0x80808080) == 0) {
+        return new String(name, StandardCharsets.US_ASCII);
       }
     }
   }

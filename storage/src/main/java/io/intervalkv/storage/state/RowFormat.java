@@ -1,5 +1,6 @@
 package io.intervalkv.storage.state;
 
+import io.intervalkv.protocol.CrcSuffix;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ScanRange;
@@ -175,8 +176,7 @@ final class RowFormat {
   }
 
   static int computeNamespaceHash(String namespace) {
-    byte[] name = namespace.getBytes(StandardCharsets.UTF_8);
-    return computeHash(name, 0, name.length);
+    return CrcSuffix.computeChecksum(Key.encodeNamespace(namespace));
   }
 
   private static int computeHash(byte[] bytes, int startOffset, int endOffset) {

@@ -10,7 +10,6 @@ import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.client.internal.transaction.IdempotencyRows;
 import io.intervalkv.client.tooling.RestoreRefusedException;
 import io.intervalkv.client.tooling.RestoreRun;
-import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RestoreRecord;
@@ -75,7 +74,7 @@ final class RestoreCoordinator implements RestoreRun {
     }
     // The restore may have replaced a fence with this result.
     boolean needsFence =
-        row.key().getNamespace().equals(Key.IDEMPOTENCY_NAMESPACE)
+        row.key().isIdempotencyRow()
             && snapshotVersion - row.writeVersion() < MAX_PREPARE_DELAY_MICROS;
     transaction.restoreRow(
         row.key(), needsFence ? new Value.Bytes(IdempotencyRows.createFenceValue()) : null);

@@ -5,50 +5,62 @@ import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.IdempotencyMismatchException;
 import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.VersionedValue;
+import io.intervalkv.protocol.Digests;
 import io.intervalkv.protocol.Key;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The stored format of the rows of one idempotency key. The first byte of a row is its type. */
+/**
+ * The stored format of the rows of one idempotency key. A result row holds a digest and the result.
+ * The rows of earlier releases, which start with a type, are only read. See
+ * journal/idempotency-rows.md for the sizes of the digests.
+ */
 public final class IdempotencyRows {
-  /** The whole fingerprint and the result, under the name alone. Such rows are only read. */
+  /** The whole fingerprint and the result, under the name alone. */
   private static final byte UNSCOPED_RESULT = 1;
 
-  /** A prefix of the fingerprint, and the result. */
+  /** A prefix of the fingerprint and the result, under the name and the scope. */
   private static final byte SCOPED_RESULT = 2;
 
   /** No content. It stands for an absent row, but invalidates the earlier reads of that row. */
   private static final byte FENCE = 3;
 
-  /** A fingerprint is compared only with those of the same key, so 128 bits suffice. */
-  private static final int FINGERPRINT_PREFIX_BYTES = 16;
+  private static final int SCOPED_FINGERPRINT_BYTES = 16;
 
+  /**
+   * Covers the scope, the name and the request, so a key whose row key collides with that of
+   * another one gets a mismatch, and not the other's result.
+   */
+  private static final int DIGEST_BYTES = 8;
+
+  private final Key namedKey;
   private final List<Key> keys;
-  private final byte[] scopedHeader;
-  private final byte[] unscopedHeader;
+  private final byte[] fingerprint;
+  private final byte[] digest;
   private final boolean ownsUnscopedName;
   private final long clusterId;
 
   IdempotencyRows(IdempotencyKey key, long clusterId) {
     this.ownsUnscopedName = key.ownsUnscopedName();
     this.clusterId = clusterId;
-    byte[] fingerprint = key.getFingerprint();
-    this.keys = List.of(key.getRowKey(), key.getRowKey().withSort(new byte[0]));
-    this.scopedHeader =
-        concatenateBytes(
-            new byte[] {SCOPED_RESULT}, Arrays.copyOf(fingerprint, FINGERPRINT_PREFIX_BYTES));
-    this.unscopedHeader = concatenateBytes(new byte[] {UNSCOPED_RESULT}, fingerprint);
+    this.fingerprint = key.getFingerprint();
+    this.namedKey = key.getNamedKey();
+    this.keys = List.of(key.getRowKey(), namedKey, namedKey.withSort(new byte[0]));
+    this.digest =
+        Arrays.copyOf(
+            Digests.computeDigest(concatenateBytes(namedKey.encodeToBytes(), fingerprint)),
+            DIGEST_BYTES);
   }
 
-  /** Returns the keys of the scoped and the unscoped row. They are in one partition. */
+  /** Returns the keys of the present row, and of those of earlier releases, all on one shard. */
   List<Key> getKeys() {
     return keys;
   }
 
   public static boolean isFence(VersionedValue row) {
-    return row.key().getNamespace().equals(Key.IDEMPOTENCY_NAMESPACE)
+    return row.key().isIdempotencyRow()
         && Arrays.equals(row.value().orElse(null), createFenceValue());
   }
 
@@ -70,14 +82,14 @@ public final class IdempotencyRows {
    * @throws UnsettledRequestException if the row is unscoped, and may belong to another operation
    */
   byte[] extractResult(VersionedValue row) {
-    boolean isScoped = row.key().equals(keys.get(0));
-    byte[] header = isScoped ? scopedHeader : unscopedHeader;
+    boolean isScoped = !row.key().equals(keys.get(2));
+    byte[] header = createHeader(row.key());
     byte[] bytes = row.value().orElseThrow();
-    if (bytes.length < header.length || bytes[0] != header[0]) {
-      throw new DatabaseException("the row " + row.key() + " does not have type " + header[0]);
+    if (bytes.length < header.length || (!row.key().equals(keys.get(0)) && bytes[0] != header[0])) {
+      throw new DatabaseException("the row " + row.key() + " is no result of an idempotency key");
     }
     if (!hasPrefix(bytes, header)) {
-      throw new IdempotencyMismatchException(row.key(), row.writeVersion());
+      throw new IdempotencyMismatchException(namedKey, row.writeVersion());
     }
     if (!isScoped && !ownsUnscopedName) {
       // If the row is of this scope, the request has committed, so the call may not deny that.
@@ -88,13 +100,24 @@ public final class IdempotencyRows {
                       + " version %d, and stored no scope. If this operation sent it, declare that"
                       + " with IdempotencyKey.withUnscopedName (in the gateway: owns_unscoped_name);"
                       + " otherwise use another name")
-                  .formatted(keys.get(0), row.writeVersion())));
+                  .formatted(namedKey, row.writeVersion())));
     }
     return Arrays.copyOfRange(bytes, header.length, bytes.length);
   }
 
+  /** Returns what precedes the result in the row {@code rowKey}, if that is of this request. */
+  private byte[] createHeader(Key rowKey) {
+    if (rowKey.equals(keys.get(0))) {
+      return digest;
+    }
+    return rowKey.equals(namedKey)
+        ? concatenateBytes(
+            new byte[] {SCOPED_RESULT}, Arrays.copyOf(fingerprint, SCOPED_FINGERPRINT_BYTES))
+        : concatenateBytes(new byte[] {UNSCOPED_RESULT}, fingerprint);
+  }
+
   void writeResult(Attempt attempt, byte[] encodedResult) {
-    attempt.putReserved(keys.get(0), concatenateBytes(scopedHeader, encodedResult));
+    attempt.putReserved(keys.get(0), concatenateBytes(digest, encodedResult));
   }
 
   /** A delete would not do: its tombstone is collected before a delayed prepare request expires. */

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * ordinary transactions on this shard, so a row that was written again meanwhile is not lost.
  */
 final class IdempotencyExpiry {
+  private static final List<String> NAMESPACES =
+      List.of(Key.IDEMPOTENCY_NAMESPACE, Key.NAMED_IDEMPOTENCY_NAMESPACE);
   private static final PageLimits PAGE_LIMITS = new PageLimits(1000, 256 * 1024);
 
   /**
@@ -62,15 +64,19 @@ final class IdempotencyExpiry {
   }
 
   void scheduleFirstPass() {
-    term.schedule(settings.maintenanceInterval().toNanos(), () -> readPage(null));
+    term.schedule(settings.maintenanceInterval().toNanos(), () -> readPage(0, null));
   }
 
-  private void readPage(@Nullable Key afterKey) {
+  private void readPage(int namespaceIndex, @Nullable Key afterKey) {
     store.enumerateRows(
-        Key.IDEMPOTENCY_NAMESPACE, afterKey, Long.MAX_VALUE, PAGE_LIMITS, this::expireRows);
+        NAMESPACES.get(namespaceIndex),
+        afterKey,
+        Long.MAX_VALUE,
+        PAGE_LIMITS,
+        page -> expireRows(namespaceIndex, page));
   }
 
-  private void expireRows(RowPage page) {
+  private void expireRows(int namespaceIndex, RowPage page) {
     Duration retention = settings.idempotencyRetention();
     long nowMicros = loopContext.getClusterMicros();
     long expiryVersion =
@@ -84,9 +90,11 @@ final class IdempotencyExpiry {
             .filter(row -> row.writeVersion() < expiryVersion)
             .map(row -> new KeyAccess(row.key(), row.writeVersion(), true, null))
             .toList();
-    long delayNanos =
-        page.lastKey() == null ? retention.toNanos() / PASSES_PER_RETENTION : PAGE_DELAY_NANOS;
-    term.schedule(delayNanos, () -> readPage(page.lastKey()));
+    int nextIndex = (namespaceIndex + (page.lastKey() == null ? 1 : 0)) % NAMESPACES.size();
+    boolean isPassComplete = nextIndex < namespaceIndex;
+    term.schedule(
+        isPassComplete ? retention.toNanos() / PASSES_PER_RETENTION : PAGE_DELAY_NANOS,
+        () -> readPage(nextIndex, page.lastKey()));
     if (!deletes.isEmpty()) {
       term.schedule(0, () -> deleteRows(deletes, nowMicros));
     }

@@ -1,0 +1,38 @@
+# Rows of idempotency keys
+
+## Problem
+
+A review of `678d0f45` measured about 133 bytes per key, with a UUID as its name and a result of 8 bytes. At 150,000 transactions a second, three replicas
+and 24 hours, that is 5.2 TB beside 2 TB of data. The row had the namespace (22 bytes), the name (36), the scope, a type and 16 bytes of the request's digest.
+
+## Design
+
+| Part | Bytes | Content |
+|---|---|---|
+| Namespace | 1 | An abbreviation that is not UTF-8, so no application has it |
+| Partition key | 8 + 4 | SHA-256 of the name and the scope, and a suffix that gives the row the hash position of the name |
+| Value | 8 + the result | SHA-256 of the name, the scope and the request's SHA-256 |
+
+The suffix matters for compatibility. The rows of earlier releases are under the name, and any restore can bring them back, so each call must read them for ever.
+On another shard they would add a participant to every transaction. The hash position is a bijection of a CRC-32C, so 4 bytes can select it.
+
+## The sizes of the digests
+
+A day at the peak has n = 1.3e10 keys, so about n^2 = 2^67 pairs coexist per day.
+
+| Event | Needs | Probability | Effect |
+|---|---|---|---|
+| Two keys share a row | Equal hash positions and digests: 96 bits | 2^-29 per day, or once in a million years | The second gets `IdempotencyMismatchException`, and does not commit. It cannot get the other's result |
+| A key replays another key's result | Also equal value digests, which cover the name and the scope: 160 bits | 2^-93 per day | A wrong replay |
+| A key is reused for another request, unnoticed | Equal value digests: 64 bits | 2^-64 per reuse | The first result is returned |
+
+The CRC is no cryptographic hash, so names with equal hash positions can be constructed, and the same name in two scopes has one. Such a pair still needs 64 equal
+bits to share a row, and 128 for a replay. A caller can find two requests of its own with one digest in 2^32 steps, and then gets its own first result.
+
+## Options
+
+| Option | Result |
+|---|---|
+| 16 bytes of key and 16 of digest | About 71 bytes by calculation: a table entry has 39 bytes apart from the digests. Not built |
+| A reserved namespace with a short name | Reserved names start with 11 bytes, and any shorter one may be in use. The hash position precedes it, so prefix compression does not remove it |
+| A digest as the only source of the hash position | An additional participant, as above |
