@@ -50,7 +50,7 @@ Which of packets, searches, transfers, throttling, TCP's congestion control and 
 A smaller cluster has either a leader's packets or a client machine's, but not both. So one run at full scale switches a patched build between variants every 10 s.
 
 The build is `ee9864ad` with switches. Each row is one window of 8 s at 150,000/s, and includes the changes of the rows above it, unless stated. Latencies are those of
-the sampled commits (1 in 16). The floor was 36 and 37 ms, with a median of 10 ms. The windows ran from the last row to the first.
+the sampled commits. The floor was 36 and 37 ms, with a median of 10 ms. The windows ran from the last row to the first.
 
 | Variant | Commit p50 / p90 / p99, ms | Packets/s of a leader; a client machine |
 |---|---|---|
