@@ -131,3 +131,21 @@ shard, which makes its leader write its whole row buffer.
 A later [comparison](../docs/measurements.md#backup) of the seconds with and without a backup, on one node, found a difference of 1.5 ms in the commit p99 at
 4,000 requests/s, and none under overload, in which the backups still completed. So the defaults stayed. No test asserts this: the cost of a page is CPU and disk time,
 and the simulator charges a fixed time per frame. `AdmissionTest.delaysEnumerationPageUntilTheThresholdHasDecayed` covers the part that is logic.
+
+## Buckets and several machines
+
+One process restored 55 MB/s and copied 171 MB/s, by the design documents, so 2 TB took 10 and 3 hours. A bucket can neither append, rename nor lock, and the old backup needed all three.
+
+| Option | Verdict |
+|---|---|
+| One multipart upload per shard | Rejected on paper. Parts have at least 5 MiB, so a slow backup has no checkpoint for minutes, and directories would need a second mechanism |
+| Segments and one checkpoint object per machine | Rejected on paper. A resumed run must delete the segments after its checkpoint, which damages the backup if the old process still runs. That needs a fence |
+| Segments that end with the next cursor, created only if absent | Chosen. The objects are the progress. Of two writers, the second continues after the first one's segment, so there is no lock, and any machine count can resume |
+| Machines pick shards at random | Rejected on paper: with 12 shards and 32 threads, nearly each segment would be read twice. They divide the shards by index, and take over others after 30 s without progress |
+
+A segment is named by its offset in the shard's file, so a file of format 1 is one segment, and needs no other reader. A gap names the missing object.
+
+The machines of a restore share the run id of machine 0. They must all verify before any writes, and the cluster is their only channel, so machine 0 locks it first. A file's position row, created as 0, says that it is verified.
+
+Costs: a backup reads up to 7 MiB of one shard in a row instead of one page, and the AWS SDK adds its jars to the archive. In a directory, "create if absent" is a check and a rename, which two writers of one shard can both pass within microseconds.
+A restore then reports the damage. A hard link would be atomic, but several network file systems have none.

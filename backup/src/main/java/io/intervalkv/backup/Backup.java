@@ -1,120 +1,254 @@
 package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
-import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.file.PrivateFiles;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
-/** Writes all rows of a cluster, at one version, into a directory with one file per shard. */
+/**
+ * Writes all rows of a cluster, at one version, into a store with one file per shard. Several
+ * machines divide the files, and each one that finds them complete writes the same manifest.
+ */
 public final class Backup {
-  private Backup() {}
+  /** After this time without a new segment, a machine copies the file of another one too. */
+  private static final Duration TAKEOVER_DELAY = WorkerPool.TICK_INTERVAL.multipliedBy(15);
+
+  private final ObjectStore store;
+  private final BackupPlan plan;
+  private final PinnedSnapshot snapshot;
+  private final PageReader pageReader;
+  private final PinRenewal renewal;
+  private final TransferSettings settings;
+  private final List<ShardBackup> shards = new ArrayList<>();
+
+  private Backup(
+      Database database,
+      ObjectStore store,
+      BackupPlan plan,
+      Duration pinDuration,
+      TransferSettings settings) {
+    this.store = store;
+    this.plan = plan;
+    this.snapshot = database.openSnapshot(SnapshotToken.parse(plan.snapshotToken()));
+    this.pageReader = new PageReader(database, snapshot, key -> !WriteJob.isJobKey(key), settings);
+    this.renewal = new PinRenewal(snapshot, pinDuration, settings.log());
+    this.settings = settings;
+    for (String cursor : plan.cursors()) {
+      shards.add(
+          new ShardBackup(
+              store, shards.size(), plan.snapshotToken(), EnumerationCursor.parse(cursor)));
+    }
+  }
 
   /**
    * @param pinDuration how long the snapshot outlives this process, and so can be resumed
    */
   public static TransferResult createBackup(
-      Database database, Path directory, Duration pinDuration, TransferSettings settings)
+      Database database, ObjectStore store, Duration pinDuration, TransferSettings settings)
       throws IOException, InterruptedException {
-    if (Files.exists(directory) && !Files.isDirectory(directory)) {
-      throw new TransferException(directory + " is not a directory");
+    return createBackup(database, store, pinDuration, TAKEOVER_DELAY, settings);
+  }
+
+  static TransferResult createBackup(
+      Database database,
+      ObjectStore store,
+      Duration pinDuration,
+      Duration takeoverDelay,
+      TransferSettings settings)
+      throws IOException, InterruptedException {
+    BackupPlan plan =
+        settings.machine().isCoordinator()
+            ? selectPlan(database, store, pinDuration, settings)
+            : waitForPlan(store, settings);
+    Backup backup = new Backup(database, store, plan, pinDuration, settings);
+    Manifest manifest = backup.completeFiles(takeoverDelay);
+    SnapshotPins.releasePin(database, backup.snapshot.getToken(), settings.log());
+    deleteWorkObjects(store);
+    TransferResult result = manifest.createResult();
+    if (result.rowCount() == 0) {
+      settings.log().accept("warning: the selection is empty: all rows");
     }
-    return SnapshotCopy.copySnapshot(database, new Target(directory), pinDuration, settings);
+    return result;
   }
 
   /** Deletes an incomplete backup, and releases its pin through a session of {@code connector}. */
   public static void abandonBackup(
-      Supplier<Database> connector, Path directory, Consumer<String> log) throws IOException {
-    SnapshotCopy.abandonCopy(connector, new Target(directory), log);
+      Supplier<Database> connector, ObjectStore store, Consumer<String> log) throws IOException {
+    Set<String> names = store.listObjects().keySet();
+    if (names.stream().noneMatch(Backup::isWorkObject)) {
+      throw new TransferException(
+          "there is no incomplete backup: %s does not exist"
+              .formatted(store.describeObject(ObjectStore.WORK_PREFIX)));
+    }
+    for (SnapshotToken token : BackupPlan.listPins(store, names)) {
+      SnapshotPins.releasePin(connector, token, log);
+    }
+    if (!names.contains(Manifest.OBJECT_NAME)) {
+      for (String name : names) {
+        if (Manifest.isSegmentName(name)) {
+          store.deleteObject(name);
+        }
+      }
+    }
+    deleteWorkObjects(store);
   }
 
-  private record Target(Path directory) implements CopyTarget {
-    @Override
-    public String getOperation() {
-      return "backup";
-    }
-
-    @Override
-    public Path getWorkDirectory() {
-      return directory.resolve("incomplete");
-    }
-
-    @Override
-    public String getSelection() {
-      return "all rows";
-    }
-
-    @Override
-    public void prepareDestination(boolean hasCheckpoint) throws IOException {
-      if (Files.exists(Manifest.resolveManifest(directory))) {
-        throw new TransferException(directory + " already holds a complete backup");
+  private static BackupPlan selectPlan(
+      Database database, ObjectStore store, Duration pinDuration, TransferSettings settings)
+      throws IOException, InterruptedException {
+    Set<String> names = store.listObjects().keySet();
+    Optional<BackupPlan> plan = BackupPlan.findPlan(store);
+    if (plan.isPresent()) {
+      if (!settings.isResumeAllowed()) {
+        throw TransferException.createUnfinishedRefusal(
+            store.describeObject(ObjectStore.WORK_PREFIX)
+                + " belongs to an incomplete backup, which another process may still be writing");
       }
-      // The root of a file system has lost+found.
-      Set<Path> allowedPaths = Set.of(getWorkDirectory(), directory.resolve("lost+found"));
-      try (Stream<Path> entries = Files.list(directory)) {
-        if (!hasCheckpoint && !entries.allMatch(allowedPaths::contains)) {
-          throw new TransferException(directory + " is not empty");
+      long version = SnapshotToken.parse(plan.get().snapshotToken()).version();
+      settings.log().accept("resuming at version " + version);
+      return plan.get();
+    }
+    if (names.contains(Manifest.OBJECT_NAME)) {
+      throw createCompleteRefusal(store);
+    }
+    if (!names.stream().allMatch(Backup::isWorkObject)) {
+      throw new TransferException(
+          store.getLocation()
+              + (names.stream().anyMatch(Backup::isWorkObject)
+                  ? " has an incomplete backup that cannot be continued; discard it with --abandon"
+                  : " is not empty"));
+    }
+    for (SnapshotToken token : BackupPlan.listPins(store, names)) {
+      SnapshotPins.releasePin(database, token, settings.log());
+    }
+    return BackupPlan.createPlan(database, store, pinDuration, settings);
+  }
+
+  private static BackupPlan waitForPlan(ObjectStore store, TransferSettings settings)
+      throws IOException, InterruptedException {
+    return Retries.waitForCoordinator(
+        settings,
+        "a backup into " + store.getLocation(),
+        () -> {
+          Optional<BackupPlan> plan = BackupPlan.findPlan(store);
+          if (plan.isEmpty() && store.findSize(Manifest.OBJECT_NAME).isPresent()) {
+            throw createCompleteRefusal(store);
+          }
+          return plan;
+        });
+  }
+
+  private Manifest completeFiles(Duration takeoverDelay) throws IOException, InterruptedException {
+    try {
+      if (store.findSize(Manifest.OBJECT_NAME).isEmpty()) {
+        copyFiles(takeoverDelay);
+        Instant time = Instant.EPOCH.plus(snapshot.getToken().version(), ChronoUnit.MICROS);
+        List<FileSummary> files = shards.stream().map(ShardBackup::getSummary).toList();
+        Manifest manifest = new Manifest(plan.snapshotToken(), time.toString(), files);
+        // An --abandon of another process may have deleted segments that this one had stored.
+        var _ = SegmentReader.openFiles(store, manifest);
+        var _ = JsonFiles.createObject(store, Manifest.OBJECT_NAME, manifest);
+      }
+    } catch (IOException | DatabaseException exception) {
+      // Another machine that has completed the backup has also released its pin.
+      if (!hasManifest(exception)) {
+        throw TransferException.createCopyFailure("backup", exception);
+      }
+    }
+    Manifest manifest = Manifest.readManifest(store);
+    if (!manifest.snapshotToken().equals(plan.snapshotToken())) {
+      throw createCompleteRefusal(store);
+    }
+    return manifest;
+  }
+
+  private boolean hasManifest(Exception failure) {
+    try {
+      return store.findSize(Manifest.OBJECT_NAME).isPresent();
+    } catch (IOException exception) {
+      failure.addSuppressed(exception);
+      return false;
+    }
+  }
+
+  /** Copies this machine's files, and then waits for the others while they make progress. */
+  private void copyFiles(Duration takeoverDelay) throws IOException, InterruptedException {
+    try (Progress progress = new Progress("backup", this::describeCompletion, settings.log())) {
+      var _ = adoptSegments();
+      if (!shards.stream().allMatch(ShardBackup::isComplete)) {
+        renewal.renewPin();
+      }
+      copyShards(shard -> settings.machine().includesFile(shard.getFileIndex()), progress);
+      long progressNanos = System.nanoTime();
+      while (!shards.stream().allMatch(ShardBackup::isComplete)) {
+        long listingStartNanos = System.nanoTime();
+        if (adoptSegments()) {
+          progressNanos = System.nanoTime();
+        } else if (System.nanoTime() - progressNanos >= takeoverDelay.toNanos()) {
+          settings.log().accept("continuing the files of machines that make no progress");
+          copyShards(_ -> true, progress);
+        } else {
+          // The listing of a large backup takes many requests.
+          Thread.sleep(Retries.DELAY.plusNanos(System.nanoTime() - listingStartNanos));
         }
-      }
-      // If that fails, the modes of the files still protect them.
-      var _ = PrivateFiles.restrictDirectory(directory);
-    }
-
-    @Override
-    public List<List<EnumerationCursor>> createCursors(PinnedSnapshot snapshot) {
-      return snapshot.createCursorsForAllNamespaces().stream().map(List::of).toList();
-    }
-
-    @Override
-    public Path getOutputFile(int fileIndex) {
-      return Manifest.resolveRowFile(directory, fileIndex);
-    }
-
-    @Override
-    public boolean isIncluded(Key key) {
-      return !WriteJob.isJobKey(key);
-    }
-
-    @Override
-    public EncodedPage encodeRows(List<Row> rows, long previousChecksum) {
-      return BlockFormat.encodeBlock(rows, previousChecksum);
-    }
-
-    @Override
-    public void publishFiles(SnapshotToken token, List<FileSummary> files, Path temporaryFile)
-        throws IOException {
-      Instant time = Instant.EPOCH.plus(token.version(), ChronoUnit.MICROS);
-      JsonFiles.writeFile(
-          Manifest.resolveManifest(directory),
-          temporaryFile,
-          new Manifest(token.toString(), time.toString(), files));
-    }
-
-    @Override
-    public boolean isPublished(SnapshotToken token, List<FileSummary> files) throws IOException {
-      return Files.exists(Manifest.resolveManifest(directory))
-          && Manifest.readManifest(directory).snapshotToken().equals(token.toString());
-    }
-
-    @Override
-    public void deleteUnpublishedFiles(int fileCount) throws IOException {
-      if (!Files.exists(Manifest.resolveManifest(directory))) {
-        for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
-          Files.deleteIfExists(getOutputFile(fileIndex));
-        }
+        renewal.renewPinIfDue();
       }
     }
+  }
+
+  private boolean adoptSegments() throws IOException {
+    Map<String, Long> sizesByName = store.listObjects();
+    boolean hasProgress = false;
+    for (ShardBackup shard : shards) {
+      hasProgress |= !shard.isComplete() && shard.adoptSegments(sizesByName);
+      renewal.renewPinIfDue();
+    }
+    return hasProgress;
+  }
+
+  private void copyShards(Predicate<ShardBackup> filter, Progress progress)
+      throws IOException, InterruptedException {
+    WorkerPool.runSequences(
+        shards.stream()
+            .filter(shard -> !shard.isComplete() && filter.test(shard))
+            .<WorkerPool.StepSequence>map(shard -> () -> shard.copySegment(pageReader, progress))
+            .toList(),
+        settings.parallelism(),
+        renewal::renewPinIfDue);
+  }
+
+  private String describeCompletion() {
+    return shards.stream().filter(shard -> !shard.isComplete()).count() + " shard ranges remain";
+  }
+
+  /** Deletes the plan last, so that {@code --resume} can finish this step too. */
+  private static void deleteWorkObjects(ObjectStore store) throws IOException {
+    for (String name : store.listObjects().keySet()) {
+      if (isWorkObject(name) && !name.equals(BackupPlan.OBJECT_NAME)) {
+        store.deleteObject(name);
+      }
+    }
+    store.deleteObject(BackupPlan.OBJECT_NAME);
+  }
+
+  private static boolean isWorkObject(String name) {
+    return name.startsWith(ObjectStore.WORK_PREFIX);
+  }
+
+  private static TransferException createCompleteRefusal(ObjectStore store) {
+    return new TransferException(store.getLocation() + " already holds a complete backup");
   }
 }

@@ -6,9 +6,11 @@ import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.Value;
+import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,12 +39,33 @@ final class BatchWriter {
 
   /** Returns the position of each sequence, which is 0 before its first batch. */
   long[] readPositions(int sequenceCount) throws InterruptedException {
-    List<Key> keys = IntStream.range(0, sequenceCount).mapToObj(this::createPositionKey).toList();
-    return Retries.callWithRetries(
-            settings, () -> database.beginSnapshotTransaction().getAllCounters(keys))
-        .stream()
+    return findPositions(sequenceCount).stream()
         .mapToLong(position -> position.orElse(0))
         .toArray();
+  }
+
+  /** Returns no position for a sequence before its first batch, or {@link #createPositions}. */
+  List<OptionalLong> findPositions(int sequenceCount) throws InterruptedException {
+    List<Key> keys = IntStream.range(0, sequenceCount).mapToObj(this::createPositionKey).toList();
+    return Retries.callWithRetries(
+        settings, () -> database.beginSnapshotTransaction().getAllCounters(keys));
+  }
+
+  /** Stores the position 0 for those of {@code sequenceIndexes} that have none. */
+  void createPositions(IntStream sequenceIndexes) throws InterruptedException {
+    List<Key> keys = sequenceIndexes.mapToObj(this::createPositionKey).toList();
+    var _ =
+        Retries.runTransaction(
+            database,
+            settings,
+            transaction -> {
+              for (VersionedValue row : transaction.getAllVersioned(keys)) {
+                if (row.typedValue() == null) {
+                  transaction.restoreRow(row.key(), new Value.Counter(0));
+                }
+              }
+              return true;
+            });
   }
 
   /**

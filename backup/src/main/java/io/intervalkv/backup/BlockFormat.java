@@ -8,9 +8,8 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -19,20 +18,44 @@ final class BlockFormat {
   /** A page ends with the row that exceeds its target size, which is far below the other half. */
   private static final int MAX_PAYLOAD_BYTES = 2 * Limits.MAX_VALUE_BYTES;
 
-  private static final int FORMAT_VERSION = 1;
+  /** The length and the checksum. */
+  private static final int FRAMING_BYTES = 2 * Integer.BYTES;
+
+  static final int MAX_BLOCK_BYTES = MAX_PAYLOAD_BYTES + FRAMING_BYTES;
+
+  private static final int ROWS_TYPE = 1;
+  private static final int TRAILER_TYPE = 2;
   private static final int BYTES_TYPE = 0;
   private static final int COUNTER_TYPE = 1;
   private static final int MAX_ROW_OVERHEAD_BYTES = 16;
 
-  record Block(List<Row> rows, long endOffset, long checksum) {}
+  /** The offsets are those in the file. A trailer has no rows. */
+  record Block(List<Row> rows, long offset, long endOffset, long checksum) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record EncodedBlock(byte[] bytes, long checksum) {}
+
+  /**
+   * The last block of a segment.
+   *
+   * @param rowCount that of the file up to here
+   * @param nextCursor empty in the file's last segment
+   */
+  record Trailer(String snapshotToken, long rowCount, String nextCursor) {}
+
+  record StoredTrailer(Trailer trailer, long checksum) {}
+
+  interface BlockVisitor {
+    void visitBlock(Block block) throws InterruptedException;
+  }
 
   private BlockFormat() {}
 
-  static EncodedPage encodeBlock(List<Row> rows, long previousChecksum) {
+  static EncodedBlock encodeRows(List<Row> rows, long previousChecksum) {
     BinaryWriter writer =
         new BinaryWriter((int) Row.sumSizeBytes(rows) + MAX_ROW_OVERHEAD_BYTES * (rows.size() + 1));
     writer.writeInt(0);
-    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(ROWS_TYPE);
     for (Row row : rows) {
       row.key().encode(writer);
       switch (row.value()) {
@@ -46,45 +69,102 @@ final class BlockFormat {
         }
       }
     }
+    return finishBlock(writer, previousChecksum);
+  }
+
+  static EncodedBlock encodeTrailer(Trailer trailer, long previousChecksum) {
+    BinaryWriter writer = new BinaryWriter(256);
+    writer.writeInt(0);
+    writer.writeByte(TRAILER_TYPE);
+    writer.writeString(trailer.snapshotToken());
+    writer.writeLong(trailer.rowCount());
+    writer.writeString(trailer.nextCursor());
+    writer.writeInt((int) previousChecksum);
+    // The payload ends with its own length, so that the block can be read from the segment's end.
+    writer.writeInt(writer.getSize());
+    return finishBlock(writer, previousChecksum);
+  }
+
+  private static EncodedBlock finishBlock(BinaryWriter writer, long previousChecksum) {
     int payloadBytes = writer.getSize() - Integer.BYTES;
     Limits.checkLimit("block size in bytes", payloadBytes, MAX_PAYLOAD_BYTES);
     writer.setInt(0, payloadBytes);
     long checksum =
         computeChecksum(previousChecksum, writer.getBuffer(), Integer.BYTES, payloadBytes);
     writer.writeInt((int) checksum);
-    return new EncodedPage(ByteBuffer.wrap(writer.getBuffer(), 0, writer.getSize()), checksum);
+    return new EncodedBlock(Arrays.copyOf(writer.getBuffer(), writer.getSize()), checksum);
   }
 
-  /** Reads and checks the block at {@code offset}. No file stays open between blocks. */
-  static Block readBlock(Path file, long offset) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      int previousChecksum = offset == 0 ? 0 : readInt(channel, offset - Integer.BYTES);
-      int payloadBytes = readInt(channel, offset);
-      if (payloadBytes < 1 || payloadBytes > MAX_PAYLOAD_BYTES) {
-        throw new MalformedDataException("its length " + payloadBytes + " is invalid");
-      }
-      byte[] bytes = readBytes(channel, offset + Integer.BYTES, payloadBytes + Integer.BYTES);
-      long checksum = computeChecksum(previousChecksum, bytes, 0, payloadBytes);
-      if ((int) checksum != ByteBuffer.wrap(bytes).getInt(payloadBytes)) {
-        throw new MalformedDataException("its checksum does not match");
-      }
-      return new Block(
-          decodeRows(new BinaryReader(bytes, 0, payloadBytes)),
-          offset + payloadBytes + 2 * Integer.BYTES,
-          checksum);
-    } catch (MalformedDataException exception) {
-      throw new TransferException(
-          "%s is damaged in the block at offset %d: %s"
-              .formatted(file, offset, exception.getMessage()),
-          exception);
+  /** Returns whether {@code bytes} has as many bytes as its next block's length requires. */
+  static boolean hasCompleteBlock(ByteBuffer bytes) {
+    return bytes.remaining() >= FRAMING_BYTES
+        && bytes.getInt(bytes.position()) <= bytes.remaining() - FRAMING_BYTES;
+  }
+
+  /**
+   * Checks and consumes the next block of {@code bytes}, which is at {@code offset} in its file.
+   */
+  static Block decodeBlock(ByteBuffer bytes, long offset, long previousChecksum) {
+    int startPosition = bytes.position();
+    BinaryReader payload = readPayload(bytes, previousChecksum);
+    int type = payload.readByte();
+    if (type != ROWS_TYPE && type != TRAILER_TYPE) {
+      throw new MalformedDataException("its type " + type + " is unknown");
     }
+    return new Block(
+        type == ROWS_TYPE ? decodeRows(payload) : List.of(),
+        offset,
+        offset + bytes.position() - startPosition,
+        getLastChecksum(bytes));
+  }
+
+  static StoredTrailer readTrailer(ObjectStore store, String name, long sizeBytes)
+      throws IOException {
+    int payloadBytes = readTail(store, name, sizeBytes, FRAMING_BYTES).getInt();
+    if (payloadBytes <= 2 * Integer.BYTES || payloadBytes > MAX_PAYLOAD_BYTES) {
+      throw new MalformedDataException("it has no trailer");
+    }
+    ByteBuffer bytes = readTail(store, name, sizeBytes, payloadBytes + FRAMING_BYTES);
+    BinaryReader payload = readPayload(bytes, bytes.getInt(payloadBytes - Integer.BYTES));
+    if (payload.readByte() != TRAILER_TYPE) {
+      throw new MalformedDataException("it has no trailer");
+    }
+    return new StoredTrailer(
+        new Trailer(payload.readString(), payload.readLong(), payload.readString()),
+        getLastChecksum(bytes));
+  }
+
+  private static ByteBuffer readTail(ObjectStore store, String name, long sizeBytes, int length)
+      throws IOException {
+    byte[] bytes =
+        length > sizeBytes ? new byte[0] : store.readRange(name, sizeBytes - length, length);
+    if (bytes.length != length) {
+      throw new MalformedDataException("it is truncated");
+    }
+    return ByteBuffer.wrap(bytes);
+  }
+
+  private static BinaryReader readPayload(ByteBuffer bytes, long previousChecksum) {
+    if (!hasCompleteBlock(bytes)) {
+      throw new MalformedDataException("it extends past the end of the file");
+    }
+    int payloadBytes = bytes.getInt();
+    if (payloadBytes < 1) {
+      throw new MalformedDataException("its length " + payloadBytes + " is invalid");
+    }
+    int payloadOffset = bytes.arrayOffset() + bytes.position();
+    long checksum = computeChecksum(previousChecksum, bytes.array(), payloadOffset, payloadBytes);
+    if ((int) checksum != bytes.position(bytes.position() + payloadBytes).getInt()) {
+      throw new MalformedDataException("its checksum does not match");
+    }
+    return new BinaryReader(bytes.array(), payloadOffset, payloadBytes);
+  }
+
+  private static long getLastChecksum(ByteBuffer bytes) {
+    return Integer.toUnsignedLong(bytes.getInt(bytes.position() - Integer.BYTES));
   }
 
   private static List<Row> decodeRows(BinaryReader reader) {
-    int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
-      throw new MalformedDataException("its format version " + formatVersion + " is unknown");
-    }
     List<Row> rows = new ArrayList<>();
     while (reader.hasRemaining()) {
       Key key = Key.decode(reader);
@@ -100,20 +180,6 @@ final class BlockFormat {
               }));
     }
     return rows;
-  }
-
-  private static int readInt(FileChannel channel, long offset) throws IOException {
-    return ByteBuffer.wrap(readBytes(channel, offset, Integer.BYTES)).getInt();
-  }
-
-  private static byte[] readBytes(FileChannel channel, long offset, int length) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(length);
-    while (buffer.hasRemaining()) {
-      if (channel.read(buffer, offset + buffer.position()) < 0) {
-        throw new MalformedDataException("it extends past the end of the file");
-      }
-    }
-    return buffer.array();
   }
 
   /** Includes the previous checksum, so the last one depends on all blocks and on their order. */

@@ -4,7 +4,6 @@ import io.intervalkv.protocol.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,11 +15,11 @@ final class DurableFiles {
   private DurableFiles() {}
 
   /** Syncs the content through the descriptor that wrote it, which sees each writeback error. */
-  static void writeFile(Path file, String text) throws IOException {
+  static void writeFile(Path file, byte[] content) throws IOException {
     Files.deleteIfExists(file);
     try (FileChannel channel =
         PrivateFiles.openFile(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      Channels.newOutputStream(channel).write(text.getBytes(StandardCharsets.UTF_8));
+      Channels.newOutputStream(channel).write(content);
       channel.force(true);
     }
   }

@@ -191,7 +191,7 @@ public final class Import {
         checkedFile.file(),
         checksum -> {
           if (!checkedFile.checksums().containsChecksum(checksum)) {
-            throw TransferException.createChangedInput(checkedFile.file());
+            throw TransferException.createChangedInput(checkedFile.file().toString());
           }
         });
   }
@@ -211,11 +211,11 @@ public final class Import {
 
           @Override
           public void visitError(long lineNumber, String message) {
-            throw TransferException.createChangedInput(checkedFile.file());
+            throw TransferException.createChangedInput(checkedFile.file().toString());
           }
         };
     if (!reader.visitLines(settings.parallelism(), visitor).equals(checkedFile.contentId())) {
-      throw TransferException.createChangedInput(checkedFile.file());
+      throw TransferException.createChangedInput(checkedFile.file().toString());
     }
   }
 

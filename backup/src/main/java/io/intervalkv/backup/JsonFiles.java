@@ -6,11 +6,12 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonParseException;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,10 @@ final class JsonFiles {
           .setPrettyPrinting()
           .create();
 
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 differs only in the backups that it describes: their files have one segment. */
+  private static final int FORMAT_VERSION = 2;
+
+  private static final int MAX_DOCUMENT_BYTES = 64 << 20;
 
   private record Envelope(
       @Nullable Integer formatVersion, @Nullable Long checksum, @Nullable JsonElement content) {}
@@ -32,27 +36,49 @@ final class JsonFiles {
 
   /** Replaces {@code file} atomically and durably, through {@code temporaryFile}. */
   static void writeFile(Path file, Path temporaryFile, Record content) throws IOException {
-    JsonElement tree = GSON.toJsonTree(content);
-    DurableFiles.writeFile(
-        temporaryFile,
-        GSON.toJson(new Envelope(FORMAT_VERSION, computeChecksum(tree), tree)) + "\n");
+    DurableFiles.writeFile(temporaryFile, encodeDocument(content));
     DurableFiles.moveFile(temporaryFile, file);
   }
 
+  /** See {@link ObjectStore#createObject}. */
+  static boolean createObject(ObjectStore store, String name, Record content) throws IOException {
+    return store.createObject(name, encodeDocument(content));
+  }
+
   static <T extends Record> T readFile(Path file, Class<T> type) throws IOException {
+    return decodeDocument(file.toString(), Files.readAllBytes(file), type);
+  }
+
+  static <T extends Record> Optional<T> findObject(ObjectStore store, String name, Class<T> type)
+      throws IOException {
+    OptionalLong size = store.findSize(name);
+    if (size.isEmpty()) {
+      return Optional.empty();
+    }
+    byte[] bytes = store.readRange(name, 0, (int) Math.min(size.getAsLong(), MAX_DOCUMENT_BYTES));
+    return Optional.of(decodeDocument(store.describeObject(name), bytes, type));
+  }
+
+  private static byte[] encodeDocument(Record content) {
+    JsonElement tree = GSON.toJsonTree(content);
+    return (GSON.toJson(new Envelope(FORMAT_VERSION, computeChecksum(tree), tree)) + "\n")
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static <T extends Record> T decodeDocument(String file, byte[] bytes, Class<T> type) {
     Envelope envelope;
     try {
-      envelope = GSON.fromJson(Files.readString(file), Envelope.class);
-    } catch (JsonParseException | CharacterCodingException exception) {
+      envelope = GSON.fromJson(new String(bytes, StandardCharsets.UTF_8), Envelope.class);
+    } catch (JsonParseException exception) {
       throw new TransferException(
           file + " is damaged: it is not the expected JSON object", exception);
     }
     if (envelope == null || envelope.formatVersion() == null) {
       throw new TransferException(file + " is damaged: it has no format_version");
     }
-    if (envelope.formatVersion() != FORMAT_VERSION) {
+    if (envelope.formatVersion() < 1 || envelope.formatVersion() > FORMAT_VERSION) {
       throw new TransferException(
-          "%s has format_version=%d, but this build reads only %d"
+          "%s has format_version=%d, but this build reads only 1 to %d"
               .formatted(file, envelope.formatVersion(), FORMAT_VERSION));
     }
     if (envelope.content() == null

@@ -2,10 +2,9 @@ package io.intervalkv.backup;
 
 import io.intervalkv.client.SnapshotToken;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * Lists the files of a backup. It is written last, so a backup without it is incomplete.
@@ -14,23 +13,28 @@ import java.util.Locale;
  * @param files the summary of each file, by its index
  */
 record Manifest(String snapshotToken, String snapshotTime, List<FileSummary> files) {
-  static Path resolveManifest(Path directory) {
-    return directory.resolve("manifest.json");
+  static final String OBJECT_NAME = "manifest.json";
+
+  /** Returns the name of the object that has the bytes of a file from {@code offset}. */
+  static String formatSegmentName(int fileIndex, long offset) {
+    String suffix = offset == 0 ? "" : String.format(Locale.ROOT, "-%013d", offset);
+    return String.format(Locale.ROOT, "rows-%05d%s.bin", fileIndex, suffix);
   }
 
-  static Path resolveRowFile(Path directory, int fileIndex) {
-    return directory.resolve(String.format(Locale.ROOT, "rows-%05d.bin", fileIndex));
+  static boolean isSegmentName(String name) {
+    return name.matches("rows-\\d+(-\\d+)?\\.bin");
   }
 
-  static Manifest readManifest(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      throw new TransferException(directory + " is not a directory");
-    }
-    if (!Files.exists(resolveManifest(directory))) {
+  static Manifest readManifest(ObjectStore store) throws IOException {
+    Optional<Manifest> manifest = JsonFiles.findObject(store, OBJECT_NAME, Manifest.class);
+    if (manifest.isEmpty()) {
       throw new TransferException(
-          directory + " has no manifest.json: the backup is incomplete, or this is not a backup");
+          store.getLocation()
+              + (store.listObjects().isEmpty()
+                  ? " is absent or empty"
+                  : " has no manifest.json: the backup is incomplete, or this is not a backup"));
     }
-    return JsonFiles.readFile(resolveManifest(directory), Manifest.class);
+    return manifest.get();
   }
 
   /** Covers the files, because the positions of a restore are offsets in them. */

@@ -3,6 +3,7 @@ package io.intervalkv.backup;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.protocol.file.PrivateFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -10,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** A file that grows by whole pages, with the cursors of the pages that it lacks. Thread-safe. */
 final class OutputFile implements AutoCloseable {
@@ -18,20 +18,14 @@ final class OutputFile implements AutoCloseable {
 
   private final Path path;
   private final Set<EnumerationCursor> cursors = new LinkedHashSet<>();
-  private final @Nullable FileChannel syncChannel;
+
+  /** Linux promises to report a failed writeback only to the descriptors that were open then. */
+  private final FileChannel syncChannel;
+
   private FileSummary summary;
 
-  /** Confined to the thread that writes checkpoints. */
-  private long syncedByteCount = -1;
-
-  /**
-   * Creates the file, or discards the bytes that were appended after {@code state}.
-   *
-   * @param shouldStayOpen whether to sync through one descriptor, which {@link #close} releases.
-   *     Linux promises to report a failed writeback only to the descriptors that were open then, so
-   *     any other file is synced before each descriptor that changed it is closed.
-   */
-  OutputFile(Path path, State state, boolean shouldStayOpen) throws IOException {
+  /** Creates the file, or discards the bytes that were appended after {@code state}. */
+  OutputFile(Path path, State state) throws IOException {
     this.path = path;
     this.summary = state.summary();
     state.cursors().forEach(text -> cursors.add(EnumerationCursor.parse(text)));
@@ -43,39 +37,29 @@ final class OutputFile implements AutoCloseable {
                 .formatted(path, channel.size(), summary.byteCount()));
       }
       channel.truncate(summary.byteCount());
-      if (!shouldStayOpen) {
-        channel.force(true);
-      }
     }
-    syncChannel = shouldStayOpen ? FileChannel.open(path, StandardOpenOption.WRITE) : null;
+    syncChannel = FileChannel.open(path, StandardOpenOption.WRITE);
   }
 
   synchronized List<EnumerationCursor> getCursors() {
     return List.copyOf(cursors);
   }
 
-  synchronized FileSummary getSummary() {
-    return summary;
-  }
-
   /** Appends a page, and replaces its {@code cursor} with {@code nextCursor}, in one step. */
   synchronized void appendPage(
-      EncodedPage page,
+      ByteBuffer bytes,
       int rowCount,
       EnumerationCursor cursor,
       Optional<EnumerationCursor> nextCursor)
       throws IOException {
     long offset = summary.byteCount();
-    // Opened for each page, because a backup may have more files than a process has descriptors.
+    // An interrupt of the calling thread closes the channel, so each page has its own.
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      while (page.bytes().hasRemaining()) {
-        offset += channel.write(page.bytes(), offset);
-      }
-      if (syncChannel == null && offset > summary.byteCount()) {
-        channel.force(true);
+      while (bytes.hasRemaining()) {
+        offset += channel.write(bytes, offset);
       }
     }
-    summary = new FileSummary(summary.rowCount() + rowCount, offset, page.checksum());
+    summary = new FileSummary(summary.rowCount() + rowCount, offset, 0);
     cursors.remove(cursor);
     nextCursor.ifPresent(cursors::add);
   }
@@ -86,17 +70,12 @@ final class OutputFile implements AutoCloseable {
     synchronized (this) {
       state = new State(summary, cursors.stream().map(EnumerationCursor::toString).toList());
     }
-    if (syncChannel != null && state.summary().byteCount() != syncedByteCount) {
-      syncChannel.force(true);
-      syncedByteCount = state.summary().byteCount();
-    }
+    syncChannel.force(true);
     return state;
   }
 
   @Override
   public void close() throws IOException {
-    if (syncChannel != null) {
-      syncChannel.close();
-    }
+    syncChannel.close();
   }
 }

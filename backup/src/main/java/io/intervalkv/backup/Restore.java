@@ -9,7 +9,6 @@ import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.protocol.message.RestoreRecord.Phase;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,41 +19,63 @@ import java.util.Optional;
 public final class Restore {
   private Restore() {}
 
-  /** Verifies the whole backup, and then writes it. */
+  /** Verifies the whole backup, and then writes it. Several machines divide both steps. */
   public static TransferResult restoreBackup(
-      Database database, Path directory, TransferSettings settings)
+      Database database, ObjectStore store, TransferSettings settings)
       throws IOException, InterruptedException {
-    BackupReader reader = new BackupReader(directory, settings);
-    String backupId = reader.getManifest().computeBackupId();
-    String path = WriteJob.formatPath(directory);
-    boolean isResumeAllowed = settings.isResumeAllowed();
+    BackupReader reader = new BackupReader(store, settings);
     try (RestoreRun run = ToolAccess.getAccess(database).createRestoreRun()) {
-      // Also before the verification, which can take long.
-      Retries.awaitWithRetries(settings, () -> run.checkCluster(backupId, isResumeAllowed));
-      reader.verifyFiles();
-      try {
-        RestoreRecord record =
-            Retries.awaitWithRetries(
-                settings, () -> run.beginWriting(backupId, path, isResumeAllowed));
-        BatchWriter writer = createWriter(database, settings, record);
-        boolean wasComplete = record.phase() == Phase.COMPLETE;
-        if (!wasComplete) {
-          writeBlocks(reader, writer);
-          Retries.awaitWithRetries(settings, run::unlockCluster);
-        }
-        writer.deleteProgress();
-        if (wasComplete) {
-          requireRestoredRows(new RowComparison(database, settings), reader);
-          settings.log().accept("the restore was already complete, so nothing was written");
-        }
-        deleteJobRow(database, settings);
-      } catch (IOException | DatabaseException exception) {
-        throw TransferException.createInterruption("restore", exception);
+      if (settings.machine().isCoordinator()) {
+        coordinateRestore(database, run, reader, store.getLocation(), settings);
+      } else {
+        new RestoreShare(database, reader, settings).joinRestore(run);
       }
     } catch (TransferException exception) {
       throw convertLockRefusal(exception);
     }
     return reader.getManifest().createResult();
+  }
+
+  private static void coordinateRestore(
+      Database database,
+      RestoreRun run,
+      BackupReader reader,
+      String path,
+      TransferSettings settings)
+      throws IOException, InterruptedException {
+    String backupId = reader.getManifest().computeBackupId();
+    boolean isResumeAllowed = settings.isResumeAllowed();
+    boolean isOnlyMachine = settings.machine().machineCount() == 1;
+    // Also before the verification, which can take long.
+    Retries.awaitWithRetries(settings, () -> run.checkCluster(backupId, isResumeAllowed));
+    // Several machines need the lock first, because they report their verification in the cluster.
+    RestoreShare share = new RestoreShare(database, reader, settings);
+    if (isOnlyMachine) {
+      share.verifyFiles();
+    }
+    try {
+      RestoreRecord record =
+          Retries.awaitWithRetries(
+              settings, () -> run.beginWriting(backupId, path, isResumeAllowed));
+      BatchWriter writer = createWriter(database, settings, record);
+      boolean wasComplete = record.phase() == Phase.COMPLETE;
+      if (!wasComplete) {
+        share.writeFiles(writer);
+        share.waitForAllFiles(writer);
+        Retries.awaitWithRetries(settings, run::unlockCluster);
+      }
+      writer.deleteProgress();
+      if (wasComplete) {
+        if (!isOnlyMachine) {
+          reader.verifyFiles(MachineShare.SINGLE);
+        }
+        requireRestoredRows(new RowComparison(database, settings), reader);
+        settings.log().accept("the restore was already complete, so nothing was written");
+      }
+      deleteJobRow(database, settings);
+    } catch (IOException | DatabaseException exception) {
+      throw TransferException.createInterruption("restore", exception);
+    }
   }
 
   /** Deletes the rows of the cluster's incomplete restore, and unlocks the cluster. */
@@ -88,11 +109,13 @@ public final class Restore {
       throws IOException, InterruptedException {
     reader.visitVerifiedBlocks(
         "comparison",
+        MachineShare.SINGLE,
         new long[reader.getManifest().files().size()],
-        (fileIndex, offset, block) -> {
+        (fileIndex, block) -> {
           List<Row> rows =
               block.rows().stream().filter(row -> !row.key().isInReservedNamespace()).toList();
-          requireRestoredBatch(comparison, new Batch(fileIndex, offset, block.endOffset(), rows));
+          requireRestoredBatch(
+              comparison, new Batch(fileIndex, block.offset(), block.endOffset(), rows));
         });
   }
 
@@ -129,22 +152,6 @@ public final class Restore {
   static BatchWriter createWriter(
       Database database, TransferSettings settings, RestoreRecord record) {
     return new BatchWriter(database, settings, Long.toHexString(record.jobId()));
-  }
-
-  private static void writeBlocks(BackupReader reader, BatchWriter writer)
-      throws IOException, InterruptedException {
-    reader.visitVerifiedBlocks(
-        "restore",
-        writer.readPositions(reader.getManifest().files().size()),
-        (fileIndex, offset, block) -> writeBlock(writer, fileIndex, offset, block));
-  }
-
-  static void writeBlock(BatchWriter writer, int fileIndex, long offset, BlockFormat.Block block)
-      throws InterruptedException {
-    writer.writeBatch(
-        new Batch(fileIndex, offset, block.endOffset(), block.rows()),
-        List.of(),
-        transaction -> block.rows().forEach(row -> transaction.restoreRow(row.key(), row.value())));
   }
 
   /** Deletes the row that marks an incomplete restore of release 0.1.0; returns if it existed. */

@@ -9,7 +9,9 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.tooling.RestoreRefusedException;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -17,7 +19,11 @@ import java.util.function.Supplier;
 
 /** Repeats idempotent calls while the cluster is unavailable or overloaded. */
 final class Retries {
-  private static final Duration DELAY = Duration.ofMillis(500);
+  static final Duration DELAY = Duration.ofMillis(500);
+
+  interface Query<T> {
+    Optional<T> findResult() throws IOException, InterruptedException;
+  }
 
   private Retries() {}
 
@@ -47,6 +53,24 @@ final class Retries {
             throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
           }
         });
+  }
+
+  /** Repeats {@code query} until it shows that machine 0 has started {@code operation}. */
+  static <T> T waitForCoordinator(TransferSettings settings, String operation, Query<T> query)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      Optional<T> result = query.findResult();
+      if (result.isPresent()) {
+        return result.get();
+      }
+      if (System.nanoTime() - startNanos >= settings.retryTimeout().toNanos()) {
+        throw new TransferException(
+            "the machine with --machine-index 0 has not started %s within --retry-seconds %d"
+                .formatted(operation, settings.retryTimeout().toSeconds()));
+      }
+      Thread.sleep(DELAY);
+    }
   }
 
   static <T> T callWithRetries(TransferSettings settings, Supplier<T> call)

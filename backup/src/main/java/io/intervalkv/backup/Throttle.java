@@ -33,9 +33,12 @@ final class Throttle {
   private static Throttle createThrottle(
       Database database, TransferSettings settings, double rowsPerNode, double mibPerNode) {
     int nodeCount = database.getClusterMap().getNodes().size();
+    int machineCount = settings.machine().machineCount();
     return new Throttle(
-        Objects.requireNonNullElse(settings.maxRowsPerSecond(), rowsPerNode * nodeCount),
-        Objects.requireNonNullElse(settings.maxMibPerSecond(), mibPerNode * nodeCount));
+        Objects.requireNonNullElse(settings.maxRowsPerSecond(), rowsPerNode * nodeCount)
+            / machineCount,
+        Objects.requireNonNullElse(settings.maxMibPerSecond(), mibPerNode * nodeCount)
+            / machineCount);
   }
 
   void waitForBatch(long rowCount, long byteCount) throws InterruptedException {

@@ -1,7 +1,7 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.client.SnapshotTooOldException;
 import java.nio.file.FileSystemException;
-import java.nio.file.Path;
 
 /** A backup, restore, export or import was refused or has stopped. The message says what to do. */
 public final class TransferException extends RuntimeException {
@@ -22,6 +22,16 @@ public final class TransferException extends RuntimeException {
         cause);
   }
 
+  /** Describes the failure of a backup or an export, which can continue only while it has a pin. */
+  static TransferException createCopyFailure(String operation, Exception cause) {
+    return cause instanceof SnapshotTooOldException
+        ? new TransferException(
+            "the pin of the incomplete %s has expired or was ended (%s); discard it with --abandon, and start again"
+                .formatted(operation, cause.getMessage()),
+            cause)
+        : createInterruption(operation, cause);
+  }
+
   /** Describes a failure of {@code --abandon}, whose earlier writes may have committed. */
   static TransferException createIncompleteAbandonment(String operation, Exception cause) {
     return new TransferException(
@@ -39,7 +49,7 @@ public final class TransferException extends RuntimeException {
     return new TransferException("another process has continued, finished or abandoned this run");
   }
 
-  static TransferException createChangedInput(Path file) {
+  static TransferException createChangedInput(String file) {
     return new TransferException(
         file
             + " has changed since its verification, and none of the changes was written; continue"

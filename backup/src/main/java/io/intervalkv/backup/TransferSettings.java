@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isResumeAllowed whether to continue an interrupted run; otherwise its progress is an error
  * @param retryTimeout how long one request is repeated while its shard is unavailable
  * @param log receives progress and warnings, on any thread
+ * @param machine only a backup or a restore can have several; the rates are those of all together
  */
 public record TransferSettings(
     int parallelism,
@@ -21,7 +22,8 @@ public record TransferSettings(
     @Nullable Double maxMibPerSecond,
     boolean isResumeAllowed,
     Duration retryTimeout,
-    Consumer<String> log) {
+    Consumer<String> log,
+    MachineShare machine) {
   private static final int MAX_PARALLELISM = 64;
 
   public TransferSettings {
@@ -31,6 +33,35 @@ public record TransferSettings(
     if (retryTimeout.isNegative()) {
       throw new IllegalArgumentException("--retry-seconds must not be negative");
     }
+  }
+
+  /** Creates the settings of an operation on one machine. */
+  public TransferSettings(
+      int parallelism,
+      @Nullable Double maxRowsPerSecond,
+      @Nullable Double maxMibPerSecond,
+      boolean isResumeAllowed,
+      Duration retryTimeout,
+      Consumer<String> log) {
+    this(
+        parallelism,
+        maxRowsPerSecond,
+        maxMibPerSecond,
+        isResumeAllowed,
+        retryTimeout,
+        log,
+        MachineShare.SINGLE);
+  }
+
+  public TransferSettings withMachine(MachineShare newMachine) {
+    return new TransferSettings(
+        parallelism,
+        maxRowsPerSecond,
+        maxMibPerSecond,
+        isResumeAllowed,
+        retryTimeout,
+        log,
+        newMachine);
   }
 
   private static void checkRate(String flag, @Nullable Double rate) {

@@ -1,5 +1,6 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.backup.SnapshotPins.RequestedPin;
 import io.intervalkv.protocol.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -9,23 +10,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 
-/** The locked directory with the checkpoint of an unfinished backup or export. */
+/** The locked directory with the checkpoint of an unfinished export. */
 final class WorkDirectory implements AutoCloseable {
   /**
    * @param selection identifies the selected rows, which a resumed run must not change
    */
-  record Checkpoint(String snapshotToken, String selection, List<OutputFile.State> files) {
-    boolean hasAllRows() {
-      return files.stream().allMatch(file -> file.cursors().isEmpty());
-    }
-
-    List<FileSummary> getSummaries() {
-      return files.stream().map(OutputFile.State::summary).toList();
-    }
-  }
-
-  /** Stored before the pin is requested, so that any later process can release it. */
-  record RequestedPin(long clusterId, long pinId) {}
+  record Checkpoint(String snapshotToken, String selection, List<OutputFile.State> files) {}
 
   private final Path path;
   private final FileChannel lockChannel;
@@ -47,7 +37,11 @@ final class WorkDirectory implements AutoCloseable {
     return new WorkDirectory(path, channel);
   }
 
-  Path getTemporaryFile() {
+  Path getRowFile() {
+    return path.resolve("rows.partial");
+  }
+
+  private Path getTemporaryFile() {
     return path.resolve("temporary");
   }
 

@@ -3,18 +3,16 @@ package io.intervalkv.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.SnapshotToken;
-import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,8 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BackupFormatTest {
   private static final TransferSettings SETTINGS = TestData.createSettings(_ -> {});
   private static final SnapshotToken TOKEN = new SnapshotToken(1, 2, 3);
-  private static final EnumerationCursor CURSOR =
-      new EnumerationCursor(TOKEN, "n", new HashRange(0, 1), null);
 
   @TempDir Path directory;
 
@@ -43,12 +39,14 @@ class BackupFormatTest {
   @Test
   void readsEachRowOnce() throws Exception {
     List<Row> readRows = Collections.synchronizedList(new ArrayList<>());
-    BackupReader reader = new BackupReader(directory, SETTINGS);
-    reader.verifyFiles();
-    reader.visitVerifiedBlocks("test", new long[3], (_, _, block) -> readRows.addAll(block.rows()));
+    BackupReader reader = new BackupReader(new DirectoryStore(directory), SETTINGS);
+    reader.verifyFiles(MachineShare.SINGLE);
+    reader.visitVerifiedBlocks(
+        "test", MachineShare.SINGLE, new long[3], (_, block) -> readRows.addAll(block.rows()));
 
     assertThat(readRows).containsExactlyInAnyOrderElementsOf(rows);
-    assertThat(BackupReader.verifyBackup(directory, SETTINGS).rowCount()).isEqualTo(9);
+    assertThat(BackupReader.verifyBackup(new DirectoryStore(directory), SETTINGS).rowCount())
+        .isEqualTo(9);
   }
 
   @ParameterizedTest
@@ -76,76 +74,104 @@ class BackupFormatTest {
 
   @Test
   void visitsNoBlockOfAFileThatWasReplacedAfterItsVerification() throws Exception {
-    BackupReader reader = new BackupReader(directory, SETTINGS);
-    reader.verifyFiles();
+    BackupReader reader = new BackupReader(new DirectoryStore(directory), SETTINGS);
+    reader.verifyFiles(MachineShare.SINGLE);
     writeFile(0, rows.subList(0, 3).reversed(), rows.subList(3, 5), rows.subList(5, 6));
 
     assertThatThrownBy(
             () ->
                 reader.visitVerifiedBlocks(
-                    "test", new long[3], (fileIndex, _, _) -> assertThat(fileIndex).isNotZero()))
+                    "test",
+                    MachineShare.SINGLE,
+                    new long[3],
+                    (fileIndex, _) -> assertThat(fileIndex).isNotZero()))
         .hasMessageContaining("rows-00000.bin has changed");
   }
 
   @Test
   void refusesMissingFiles() throws IOException {
-    Files.delete(Manifest.resolveRowFile(directory, 1));
+    Files.delete(directory.resolve("rows-00001.bin"));
     assertRefused("rows-00001.bin is missing");
-    Files.delete(Manifest.resolveManifest(directory));
+    Files.delete(directory.resolve(Manifest.OBJECT_NAME));
     assertRefused("incomplete");
   }
 
   @Test
   void refusesUnknownFormatVersion() throws IOException {
-    Path file = Manifest.resolveManifest(directory);
+    Path file = directory.resolve(Manifest.OBJECT_NAME);
     Files.writeString(
-        file, Files.readString(file).replace("\"format_version\": 1", "\"format_version\": 2"));
+        file, Files.readString(file).replace("\"format_version\": 2", "\"format_version\": 3"));
 
-    assertRefused("format_version=2");
+    assertRefused("format_version=3");
   }
 
   @Test
-  void discardsBytesAfterCheckpointAndRefusesLostOnes() throws IOException {
-    Path file = Manifest.resolveRowFile(directory, 2);
-    OutputFile.State state =
-        new OutputFile.State(Manifest.readManifest(directory).files().get(2), List.of());
-    Files.write(file, new byte[5], StandardOpenOption.APPEND);
+  void namesAMissingOrDamagedLaterSegment() throws IOException {
+    String name = Manifest.formatSegmentName(0, Files.size(directory.resolve("rows-00000.bin")));
+    detectsEachChangedByteAndEachTruncation(name);
+    Files.delete(directory.resolve(name));
+    assertRefused(name + " is missing");
+  }
 
-    try (OutputFile output = new OutputFile(file, state, /* shouldStayOpen= */ false)) {
-      assertThat(output.syncState()).isEqualTo(state);
+  @Test
+  void readsATrailerOnlyIfItIsIntact() throws IOException {
+    BlockFormat.Trailer trailer = new BlockFormat.Trailer(TOKEN.toString(), 7, "cursor");
+    BlockFormat.EncodedBlock block = BlockFormat.encodeTrailer(trailer, 0xFEDCBA98L);
+    assertThat(readTrailer(block.bytes()))
+        .isEqualTo(new BlockFormat.StoredTrailer(trailer, block.checksum()));
+    for (int index = 0; index < block.bytes().length * Byte.SIZE; index++) {
+      byte[] changed = block.bytes().clone();
+      changed[index / Byte.SIZE] ^= (byte) (1 << (index % Byte.SIZE));
+      byte[] truncated = Arrays.copyOf(block.bytes(), index / Byte.SIZE);
+      assertThatThrownBy(() -> readTrailer(changed)).isInstanceOf(MalformedDataException.class);
+      assertThatThrownBy(() -> readTrailer(truncated)).isInstanceOf(MalformedDataException.class);
     }
-    assertThat(file).hasSize(state.summary().byteCount());
-    Files.write(file, new byte[1]);
-    assertThatThrownBy(() -> new OutputFile(file, state, /* shouldStayOpen= */ true))
-        .hasMessageContaining("--abandon");
+  }
+
+  private BlockFormat.StoredTrailer readTrailer(byte[] segment) throws IOException {
+    Files.write(directory.resolve("segment"), segment);
+    return BlockFormat.readTrailer(new DirectoryStore(directory), "segment", segment.length);
   }
 
   private void assertRefused(String expectedText) {
-    assertThatThrownBy(() -> BackupReader.verifyBackup(directory, SETTINGS))
+    assertThatThrownBy(() -> BackupReader.verifyBackup(new DirectoryStore(directory), SETTINGS))
         .isInstanceOf(TransferException.class)
         .hasMessageContaining(expectedText);
   }
 
   @SafeVarargs
   private FileSummary writeFile(int fileIndex, List<Row>... blocks) throws IOException {
-    OutputFile file =
-        new OutputFile(
-            Manifest.resolveRowFile(directory, fileIndex),
-            new OutputFile.State(FileSummary.EMPTY, List.of()),
-            /* shouldStayOpen= */ false);
-    for (List<Row> block : blocks) {
-      file.appendPage(
-          BlockFormat.encodeBlock(block, file.getSummary().checksum()),
-          block.size(),
-          CURSOR,
-          Optional.empty());
+    // The first segment has two blocks and no trailer, like a file of format 1.
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    long checksum = 0;
+    long rowCount = 0;
+    int firstSegmentBytes = 0;
+    for (int index = 0; index < blocks.length; index++) {
+      BlockFormat.EncodedBlock block = BlockFormat.encodeRows(blocks[index], checksum);
+      content.writeBytes(block.bytes());
+      checksum = block.checksum();
+      rowCount += blocks[index].size();
+      firstSegmentBytes = index < 2 ? content.size() : firstSegmentBytes;
     }
-    return file.getSummary();
+    if (blocks.length > 2) {
+      BlockFormat.EncodedBlock trailer =
+          BlockFormat.encodeTrailer(
+              new BlockFormat.Trailer(TOKEN.toString(), rowCount, ""), checksum);
+      content.writeBytes(trailer.bytes());
+      checksum = trailer.checksum();
+      Files.write(
+          directory.resolve(Manifest.formatSegmentName(fileIndex, firstSegmentBytes)),
+          Arrays.copyOfRange(content.toByteArray(), firstSegmentBytes, content.size()));
+    }
+    Files.write(
+        directory.resolve(Manifest.formatSegmentName(fileIndex, 0)),
+        Arrays.copyOf(content.toByteArray(), firstSegmentBytes));
+    return new FileSummary(rowCount, content.size(), checksum);
   }
 
   private void writeManifest(FileSummary... files) throws IOException {
     JsonFiles.writeFile(
-        Manifest.resolveManifest(directory),
+        directory.resolve(Manifest.OBJECT_NAME),
         directory.resolve("temporary"),
         new Manifest(TOKEN.toString(), "time", List.of(files)));
   }

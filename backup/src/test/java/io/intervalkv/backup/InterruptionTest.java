@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.client.Database;
+import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.protocol.Key;
@@ -31,16 +32,21 @@ class InterruptionTest {
 
   @Test
   void finishesBackupThatEndedAfterItsManifest() throws Exception {
-    TransferResult result = Backup.createBackup(database, directory, PIN_DURATION, RESUMING);
-    Manifest manifest = Manifest.readManifest(directory);
+    TransferResult result =
+        Backup.createBackup(database, new DirectoryStore(directory), PIN_DURATION, RESUMING);
+    Manifest manifest = Manifest.readManifest(new DirectoryStore(directory));
     Path workDirectory = directory.resolve("incomplete");
-    writeLastCheckpoint(workDirectory, manifest.snapshotToken(), "all rows", manifest.files());
+    writePlan(manifest.snapshotToken(), List.of());
 
-    assertThat(Backup.createBackup(database, directory, PIN_DURATION, RESUMING)).isEqualTo(result);
-    assertThat(workDirectory).doesNotExist();
+    assertThat(Backup.createBackup(database, new DirectoryStore(directory), PIN_DURATION, RESUMING))
+        .isEqualTo(result);
+    assertThat(workDirectory).isEmptyDirectory();
 
-    writeLastCheckpoint(workDirectory, createToken().toString(), "all rows", manifest.files());
-    assertThatThrownBy(() -> Backup.createBackup(database, directory, PIN_DURATION, RESUMING))
+    writePlan(createToken().toString(), List.of());
+    assertThatThrownBy(
+            () ->
+                Backup.createBackup(
+                    database, new DirectoryStore(directory), PIN_DURATION, RESUMING))
         .hasMessageContaining("already holds a complete backup");
   }
 
@@ -65,19 +71,16 @@ class InterruptionTest {
 
   @Test
   void failsBackupWhosePinWasReleased() throws Exception {
-    try (PinnedSnapshot snapshot = database.pinSnapshot(PIN_DURATION);
-        WorkDirectory work = WorkDirectory.lockDirectory(directory.resolve("incomplete"))) {
-      List<OutputFile.State> files =
-          snapshot.createCursorsForAllNamespaces().stream()
-              .map(cursor -> new OutputFile.State(FileSummary.EMPTY, List.of(cursor.toString())))
-              .toList();
-      work.writeCheckpoint(
-          new WorkDirectory.Checkpoint(snapshot.getToken().toString(), "all rows", files));
+    try (PinnedSnapshot snapshot = database.pinSnapshot(PIN_DURATION)) {
+      writePlan(snapshot.getToken().toString(), snapshot.createCursorsForAllNamespaces());
     }
 
-    assertThatThrownBy(() -> Backup.createBackup(database, directory, PIN_DURATION, RESUMING))
+    assertThatThrownBy(
+            () ->
+                Backup.createBackup(
+                    database, new DirectoryStore(directory), PIN_DURATION, RESUMING))
         .hasMessageContainingAll("has expired or was ended", "--abandon");
-    assertThat(Manifest.resolveManifest(directory)).doesNotExist();
+    assertThat(directory.resolve(Manifest.OBJECT_NAME)).doesNotExist();
   }
 
   /** The position of a batch from the changed file would hide its rows from the resumed run. */
@@ -105,6 +108,11 @@ class InterruptionTest {
     writeFile(file, original);
     Import.importRows(database, file, ExistingRowPolicy.REFUSE, RESUMING);
     assertThat(database.beginSnapshotTransaction().getCounter(Key.of("changed"))).hasValue(1);
+  }
+
+  private void writePlan(String token, List<EnumerationCursor> cursors) throws IOException {
+    BackupPlan plan = new BackupPlan(token, cursors.stream().map(Object::toString).toList());
+    JsonFiles.createObject(new DirectoryStore(directory), BackupPlan.OBJECT_NAME, plan);
   }
 
   private SnapshotToken createToken() {

@@ -16,7 +16,9 @@ class OrphanedPinTest extends ClusterFixture {
   void releasesThePinWhenTheBackupIsAbandoned() throws Exception {
     Path backup = createKilledBackup();
 
-    Backup.abandonBackup(cluster::connect, backup, _ -> {});
+    try (ObjectStore store = new DirectoryStore(backup)) {
+      Backup.abandonBackup(cluster::connect, store, _ -> {});
+    }
 
     assertThat(database.getAdministration().getClusterStatus().pins()).isEmpty();
     assertThat(backup.resolve("incomplete")).doesNotExist();
@@ -24,7 +26,7 @@ class OrphanedPinTest extends ClusterFixture {
 
   @Test
   void releasesThePinWhenTheBackupIsRepeated() throws Exception {
-    Backup.createBackup(database, createKilledBackup(), TIMEOUT, RESUMING);
+    Backup.createBackup(database, new DirectoryStore(createKilledBackup()), TIMEOUT, RESUMING);
 
     assertThat(database.getAdministration().getClusterStatus().pins()).isEmpty();
   }
@@ -48,7 +50,8 @@ class OrphanedPinTest extends ClusterFixture {
               assertThatCode(() -> copyFiles(original, copy)).doesNotThrowAnyException();
               throw new IllegalStateException("killed");
             });
-    assertThatThrownBy(() -> Backup.createBackup(session, original, TIMEOUT, settings))
+    assertThatThrownBy(
+            () -> Backup.createBackup(session, new DirectoryStore(original), TIMEOUT, settings))
         .isInstanceOf(IllegalStateException.class);
     assertThat(database.getAdministration().getClusterStatus().pins()).isNotEmpty();
     return copy;

@@ -33,8 +33,10 @@ class PinRenewalTest extends ClusterFixture {
                     ? administration
                     : method.invoke(database, arguments));
 
-    Backup.createBackup(session, directory.resolve("short"), Duration.ofSeconds(80), STARTING);
-    Backup.createBackup(session, directory.resolve("long"), Duration.ofHours(24), STARTING);
+    Backup.createBackup(
+        session, new DirectoryStore(directory.resolve("short")), Duration.ofSeconds(80), STARTING);
+    Backup.createBackup(
+        session, new DirectoryStore(directory.resolve("long")), Duration.ofHours(24), STARTING);
 
     assertThat(pinDurations.getFirst()).isGreaterThan(Duration.ofSeconds(80 + 80 / 4));
     assertThat(pinDurations.getLast()).isEqualTo(Duration.ofHours(24));

@@ -20,6 +20,7 @@ import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.testkit.EmbeddedCluster;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -52,7 +53,7 @@ class RestoreTest extends ClusterFixture {
     try (EmbeddedCluster source = EmbeddedCluster.start(1, 2);
         Database session = source.connect()) {
       writeCounters(session, ROWS);
-      Backup.createBackup(session, backup, TIMEOUT, STARTING);
+      Backup.createBackup(session, new DirectoryStore(backup), TIMEOUT, STARTING);
     }
   }
 
@@ -64,7 +65,9 @@ class RestoreTest extends ClusterFixture {
     assertThatThrownBy(() -> writeCounters(database, Map.of(Key.of("booking"), 1L)))
         .isInstanceOf(RestoreInProgressException.class);
     assertThatThrownBy(
-            () -> Backup.createBackup(database, directory.resolve("backup"), TIMEOUT, STARTING))
+            () ->
+                Backup.createBackup(
+                    database, new DirectoryStore(directory.resolve("backup")), TIMEOUT, STARTING))
         .hasMessageContaining("until its restore is complete");
     assertThatThrownBy(
             () -> Import.importRows(database, file, ExistingRowPolicy.OVERWRITE, STARTING))
@@ -111,7 +114,7 @@ class RestoreTest extends ClusterFixture {
   void namesADifferenceAmongValuesThatExceedTheReadLimit() throws Exception {
     List<Key> keys = LongStream.range(0, 12).mapToObj(index -> Key.of("bin", "" + index)).toList();
     writeCounters(database, keys.stream().collect(Collectors.toMap(key -> key, _ -> 1L)));
-    Backup.createBackup(database, directory, TIMEOUT, STARTING);
+    Backup.createBackup(database, new DirectoryStore(directory), TIMEOUT, STARTING);
     keys.forEach(this::deleteRow);
     restoreBackup(directory, STARTING);
     for (Key key : keys) {
@@ -130,7 +133,7 @@ class RestoreTest extends ClusterFixture {
   void reportsNoEarlierRestoreAfterAllItsRowsWereDeleted() throws Exception {
     Map<Key, Long> rows = Map.of(Key.of("booking"), 1L);
     writeCounters(database, rows);
-    Backup.createBackup(database, directory, TIMEOUT, STARTING);
+    Backup.createBackup(database, new DirectoryStore(directory), TIMEOUT, STARTING);
     deleteRow(Key.of("booking"));
     restoreBackup(directory, STARTING);
     deleteRow(Key.of("booking"));
@@ -153,12 +156,12 @@ class RestoreTest extends ClusterFixture {
         Database session = source.connect()) {
       writeCounters(session, Map.of(Key.of("slots"), 1L));
       bookSlot(session);
-      Backup.createBackup(session, directory, TIMEOUT, STARTING);
+      Backup.createBackup(session, new DirectoryStore(directory), TIMEOUT, STARTING);
     }
     // The empty cluster has no counter, so this call leaves a fence row.
     assertThatThrownBy(() -> bookSlot(database)).isInstanceOf(CounterException.class);
     try (Database session = cluster.connect()) {
-      String backupId = Manifest.readManifest(directory).computeBackupId();
+      String backupId = Manifest.readManifest(new DirectoryStore(directory)).computeBackupId();
       ToolAccess.getAccess(session)
           .createRestoreRun()
           .beginWriting(backupId, "/backup", false)
@@ -216,7 +219,7 @@ class RestoreTest extends ClusterFixture {
                   new CommitResult.Aborted(AbortReason.RESTORE_IN_PROGRESS, null, ""));
             });
 
-    assertThatThrownBy(() -> Restore.restoreBackup(session, backup, STARTING))
+    assertThatThrownBy(() -> Restore.restoreBackup(session, new DirectoryStore(backup), STARTING))
         .hasMessageContaining("another process");
     assertThatThrownBy(() -> Restore.abandonRestore(session, STARTING))
         .hasMessageContaining("another process");
@@ -356,7 +359,8 @@ class RestoreTest extends ClusterFixture {
     WriteJob job = new WriteJob("restore", backup.toString(), "the snapshot", "run");
     database.runTransaction(transaction -> ImportJobs.startJob(transaction, job));
     writeCounters(database, Map.of(Key.of("booking"), 1L));
-    assertThatThrownBy(() -> Backup.createBackup(database, directory, TIMEOUT, STARTING))
+    assertThatThrownBy(
+            () -> Backup.createBackup(database, new DirectoryStore(directory), TIMEOUT, STARTING))
         .hasMessageContaining("incomplete restore");
 
     Restore.abandonRestore(database, STARTING);
@@ -370,8 +374,9 @@ class RestoreTest extends ClusterFixture {
     Path existingDirectory = Files.createDirectory(directory.resolve("existing"));
     Files.setPosixFilePermissions(existingDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
 
-    Backup.createBackup(database, existingDirectory, TIMEOUT, STARTING);
-    Backup.createBackup(database, directory.resolve("new/backup"), TIMEOUT, STARTING);
+    Backup.createBackup(database, new DirectoryStore(existingDirectory), TIMEOUT, STARTING);
+    Backup.createBackup(
+        database, new DirectoryStore(directory.resolve("new/backup")), TIMEOUT, STARTING);
     Export.exportRows(database, directory.resolve("rows"), List.of(), TIMEOUT, STARTING);
     try (WorkDirectory work = WorkDirectory.lockDirectory(directory.resolve("incomplete"))) {
       work.writeCheckpoint(new WorkDirectory.Checkpoint("token", "all rows", List.of()));
@@ -399,24 +404,24 @@ class RestoreTest extends ClusterFixture {
 
   private TransferResult restoreBackup(Path input, TransferSettings settings) throws Exception {
     try (Database session = cluster.connect()) {
-      return Restore.restoreBackup(session, input, settings);
+      return Restore.restoreBackup(session, new DirectoryStore(input), settings);
     }
   }
 
   /** Leaves the state of a restore that was killed after one batch, and returns its versions. */
   private Map<Key, Long> writeFirstBlock() throws Exception {
     try (Database session = cluster.connect()) {
-      String backupId = Manifest.readManifest(backup).computeBackupId();
+      String backupId = Manifest.readManifest(new DirectoryStore(backup)).computeBackupId();
       RestoreRecord record =
           ToolAccess.getAccess(session)
               .createRestoreRun()
               .beginWriting(backupId, "/backup", false)
               .join();
-      Restore.writeBlock(
+      byte[] segment = Files.readAllBytes(backup.resolve(Manifest.formatSegmentName(0, 0)));
+      RestoreShare.writeBlock(
           Restore.createWriter(session, STARTING, record),
           0,
-          0,
-          BlockFormat.readBlock(Manifest.resolveRowFile(backup, 0), 0));
+          BlockFormat.decodeBlock(ByteBuffer.wrap(segment), 0, 0));
       Map<Key, Long> versions = readVersions(session);
       assertThat(versions).hasSize(1000);
       return versions;

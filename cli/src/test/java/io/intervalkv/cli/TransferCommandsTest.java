@@ -104,7 +104,8 @@ class TransferCommandsTest {
     writeRow(source, lateKey, null);
     runCommand(source, "backup", directory).assertError(ExitCode.FAILURE, "complete backup");
     assertThat(directory.toFile().list())
-        .containsOnly("manifest.json", "rows-00000.bin", "rows-00001.bin");
+        .contains("manifest.json", "rows-00000.bin", "rows-00001.bin")
+        .allMatch(name -> name.matches("manifest.json|rows-0000[01](-\\d{13})?.bin"));
     assertThat(runSuccessfully(source, "restore", directory, "--verify-only"))
         .startsWith("VALID row_count=" + (ROWS.size() + 1));
 

@@ -60,11 +60,12 @@ public final class TransferFixture {
     descendants.forEach(ProcessHandle::destroyForcibly);
   }
 
-  /** Returns whether the checkpoint of a running backup or export covers a row. */
+  /** Returns whether a running backup has a segment, or the checkpoint of an export a row. */
   public static boolean hasCheckpointedRows(Path workDirectory) throws IOException {
     Path file = workDirectory.resolve("checkpoint.json");
-    return Files.exists(file)
-        && Pattern.compile("\"row_count\": [1-9]").matcher(Files.readString(file)).find();
+    return Files.exists(workDirectory.resolveSibling("rows-00000.bin"))
+        || (Files.exists(file)
+            && Pattern.compile("\"row_count\": [1-9]").matcher(Files.readString(file)).find());
   }
 
   /** Reads the namespaces by name, which is not the path that a backup takes. */

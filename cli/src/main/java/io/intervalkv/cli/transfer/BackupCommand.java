@@ -1,33 +1,44 @@
 package io.intervalkv.cli.transfer;
 
 import io.intervalkv.backup.Backup;
+import io.intervalkv.backup.ObjectStore;
 import io.intervalkv.backup.TransferResult;
 import io.intervalkv.backup.TransferSettings;
 import io.intervalkv.client.Database;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "backup",
     sortOptions = false,
-    description = "Copy all rows of a running cluster, at one version, into a directory.")
+    description =
+        "Copy all rows of a running cluster, at one version, into a directory or a bucket.")
 public final class BackupCommand extends CopyCommand {
-  @Parameters(paramLabel = "DIRECTORY", description = "Must be absent or empty.")
-  Path directory;
+  @Parameters(
+      paramLabel = "TARGET",
+      description = "A directory or an s3:// URL. It must be absent or empty.")
+  String location;
+
+  @Mixin MachineOptions machine;
 
   @Override
   TransferResult copyRows(Database database, Duration pinDuration, TransferSettings settings)
       throws IOException, InterruptedException {
-    return Backup.createBackup(database, directory, pinDuration, settings);
+    TransferSettings sharedSettings = settings.withMachine(machine.createShare());
+    try (ObjectStore store = ObjectStore.openStore(location)) {
+      return Backup.createBackup(database, store, pinDuration, sharedSettings);
+    }
   }
 
   @Override
   void abandonCopy(Supplier<Database> connector, Consumer<String> log) throws IOException {
-    Backup.abandonBackup(connector, directory, log);
+    try (ObjectStore store = ObjectStore.openStore(location)) {
+      Backup.abandonBackup(connector, store, log);
+    }
   }
 }

@@ -1,13 +1,14 @@
 package io.intervalkv.cli.transfer;
 
 import io.intervalkv.backup.BackupReader;
+import io.intervalkv.backup.ObjectStore;
 import io.intervalkv.backup.Restore;
 import io.intervalkv.backup.TransferResult;
 import io.intervalkv.backup.TransferSettings;
 import io.intervalkv.client.Database;
 import java.io.IOException;
-import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -15,18 +16,30 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description = "Verify a backup, and write it into an empty cluster with any shard count.")
 public final class RestoreCommand extends WriteJobCommand {
-  @Parameters(paramLabel = "DIRECTORY", description = "The output of 'backup'. It is only read.")
-  Path directory;
+  @Parameters(
+      paramLabel = "SOURCE",
+      description = "The directory or s3:// URL of a backup. It is only read.")
+  String location;
+
+  @Mixin MachineOptions machine;
 
   @Override
   TransferResult verifyInput(TransferSettings settings) throws IOException, InterruptedException {
-    return BackupReader.verifyBackup(directory, settings);
+    if (machine.createShare().machineCount() > 1) {
+      throw new IllegalArgumentException("--verify-only excludes --machine-count");
+    }
+    try (ObjectStore store = ObjectStore.openStore(location)) {
+      return BackupReader.verifyBackup(store, settings);
+    }
   }
 
   @Override
   TransferResult writeRows(Database database, TransferSettings settings)
       throws IOException, InterruptedException {
-    return Restore.restoreBackup(database, directory, settings);
+    TransferSettings sharedSettings = settings.withMachine(machine.createShare());
+    try (ObjectStore store = ObjectStore.openStore(location)) {
+      return Restore.restoreBackup(database, store, sharedSettings);
+    }
   }
 
   @Override

@@ -31,6 +31,12 @@ public interface RestoreRun extends AutoCloseable {
       String backupId, String path, boolean isResumeAllowed);
 
   /**
+   * Returns the cluster's record. In the phase {@code WRITING}, nodes then serve this session too,
+   * until the restore has another owner. Call no other step of this run.
+   */
+  CompletableFuture<RestoreRecord> joinWriting(String backupId);
+
+  /**
    * Takes over an incomplete restore to abandon it.
    *
    * @return a record in the phase {@code DELETING}, in which the caller must discard all rows. In

@@ -32,6 +32,9 @@ final class RestoreCoordinator implements RestoreRun {
   /** Drawn on the event loop, by the first step. */
   private volatile long runId = RestoreRecord.NO_RUN_ID;
 
+  /** The latest record that {@link #joinWriting} has found on all shards. */
+  private volatile RestoreRecord joinedRecord = RestoreRecord.INITIAL;
+
   RestoreCoordinator(Session session) {
     this.session = session;
   }
@@ -53,6 +56,19 @@ final class RestoreCoordinator implements RestoreRun {
                             ? completedFuture(record)
                             : lockCluster(record, backupId, path)
                                 .thenCompose(this::finishChecking)));
+  }
+
+  @Override
+  public CompletableFuture<RestoreRecord> joinWriting(String backupId) {
+    return runStep(
+        record -> {
+          if (record.phase() != Phase.WRITING || record.equals(joinedRecord)) {
+            return completedFuture(record);
+          }
+          checkResumable(record, backupId, /* isResumeAllowed= */ true);
+          runId = record.runId();
+          return copyRecord(record).thenApply(copied -> joinedRecord = copied);
+        });
   }
 
   @Override

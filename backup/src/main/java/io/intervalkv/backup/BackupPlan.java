@@ -1,0 +1,63 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.client.SnapshotToken;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The snapshot of an incomplete backup, which all of its processes copy.
+ *
+ * @param cursors the first cursor of each file
+ */
+record BackupPlan(String snapshotToken, List<String> cursors) {
+  static final String OBJECT_NAME = ObjectStore.WORK_PREFIX + "plan.json";
+
+  private static final String PIN_PREFIX = ObjectStore.WORK_PREFIX + "pin";
+
+  static Optional<BackupPlan> findPlan(ObjectStore store) throws IOException {
+    return JsonFiles.findObject(store, OBJECT_NAME, BackupPlan.class);
+  }
+
+  /** Pins a snapshot, and stores its plan before any segment exists. */
+  static BackupPlan createPlan(
+      Database database, ObjectStore store, Duration pinDuration, TransferSettings settings)
+      throws IOException, InterruptedException {
+    PinnedSnapshot snapshot =
+        SnapshotPins.pinSnapshot(
+            database,
+            pin -> JsonFiles.createObject(store, PIN_PREFIX + pin.pinId() + ".json", pin),
+            pinDuration,
+            settings);
+    BackupPlan plan =
+        new BackupPlan(
+            snapshot.getToken().toString(),
+            snapshot.createCursorsForAllNamespaces().stream().map(Object::toString).toList());
+    // The store's client may have repeated its own successful request.
+    if (!JsonFiles.createObject(store, OBJECT_NAME, plan)
+        && !findPlan(store).equals(Optional.of(plan))) {
+      snapshot.close();
+      throw new TransferException(
+          "another process has started a backup into " + store.getLocation());
+    }
+    return plan;
+  }
+
+  /** Returns a token for the release of each pin that a run has requested. */
+  static List<SnapshotToken> listPins(ObjectStore store, Set<String> objectNames)
+      throws IOException {
+    List<SnapshotToken> tokens = new ArrayList<>();
+    for (String name : objectNames) {
+      if (name.startsWith(PIN_PREFIX)) {
+        JsonFiles.findObject(store, name, SnapshotPins.RequestedPin.class)
+            .ifPresent(pin -> tokens.add(pin.createReleaseToken()));
+      }
+    }
+    return tokens;
+  }
+}

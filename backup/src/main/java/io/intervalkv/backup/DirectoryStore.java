@@ -1,0 +1,118 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.protocol.file.PrivateFiles;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+
+/** Stores each object as a file that only its owner can read. */
+public final class DirectoryStore implements ObjectStore {
+  private final Path directory;
+  private final Path workDirectory;
+
+  public DirectoryStore(Path directory) {
+    this.directory = directory;
+    this.workDirectory = directory.resolve(WORK_PREFIX);
+  }
+
+  @Override
+  public String getLocation() {
+    return WriteJob.formatPath(directory);
+  }
+
+  @Override
+  public String describeObject(String name) {
+    return directory.resolve(name).toString();
+  }
+
+  @Override
+  public Map<String, Long> listObjects() throws IOException {
+    Map<String, Long> sizesByName = new HashMap<>();
+    addEntries(directory, "", sizesByName);
+    if (sizesByName.remove(workDirectory.getFileName().toString()) != null) {
+      addEntries(workDirectory, WORK_PREFIX, sizesByName);
+    }
+    // The root of a file system has it.
+    sizesByName.remove("lost+found");
+    return sizesByName;
+  }
+
+  private void addEntries(Path parent, String prefix, Map<String, Long> sizesByName)
+      throws IOException {
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(parent)) {
+      for (Path entry : entries) {
+        String name = prefix + entry.getFileName();
+        findSize(name).ifPresent(size -> sizesByName.put(name, size));
+      }
+    } catch (NoSuchFileException _) {
+      // The first object creates the directory.
+    } catch (NotDirectoryException exception) {
+      throw new TransferException(parent + " is not a directory", exception);
+    }
+  }
+
+  @Override
+  public OptionalLong findSize(String name) throws IOException {
+    try {
+      return OptionalLong.of(Files.size(directory.resolve(name)));
+    } catch (NoSuchFileException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  @Override
+  public byte[] readRange(String name, long offset, int length) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
+      byte[] bytes = new byte[length];
+      int readBytes =
+          Channels.newInputStream(channel.position(offset)).readNBytes(bytes, 0, length);
+      return readBytes == length ? bytes : Arrays.copyOf(bytes, readBytes);
+    }
+  }
+
+  @Override
+  public boolean createObject(String name, byte[] content) throws IOException {
+    if (!Files.isDirectory(workDirectory)) {
+      DurableFiles.createDirectories(workDirectory);
+      // If that fails, the modes of the files still protect them.
+      var _ = PrivateFiles.restrictDirectory(directory);
+    }
+    Path temporaryFile = workDirectory.resolve("temporary-" + UUID.randomUUID());
+    Path file = directory.resolve(name);
+    try {
+      DurableFiles.writeFile(temporaryFile, content);
+      // Unlike an atomic move, this one fails if the target exists. It is a rename too.
+      Files.move(temporaryFile, file);
+      return true;
+    } catch (FileAlreadyExistsException _) {
+      return false;
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+      DurableFiles.syncDirectory(DurableFiles.getParent(file));
+    }
+  }
+
+  @Override
+  public void deleteObject(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  /** Removes the directory of the work objects if it is empty. */
+  @Override
+  public void close() {
+    if (Files.isDirectory(workDirectory)) {
+      var _ = workDirectory.toFile().delete();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.intervalkv.backup;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** The immutable, named objects of one backup, in a directory or in a bucket. Thread-safe. */
+public interface ObjectStore extends AutoCloseable {
+  /** The names of the objects that only an incomplete backup has begin with this. */
+  String WORK_PREFIX = "incomplete/";
+
+  /**
+   * @param location a directory, or a URL as described at {@link S3Store#openBucket}
+   */
+  static ObjectStore openStore(String location) {
+    if (location.startsWith(S3Store.URL_PREFIX)) {
+      return S3Store.openBucket(location);
+    }
+    if (location.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")) {
+      throw new IllegalArgumentException(
+          "expected a directory or an s3:// URL, but got " + location);
+    }
+    return new DirectoryStore(Path.of(location));
+  }
+
+  /** Returns the absolute path or the URL of the store, for operators. */
+  String getLocation();
+
+  /** Returns the path or the URL of an object, for error messages. */
+  String describeObject(String name);
+
+  /** Returns the size of each object by its name. A location that does not exist has none. */
+  Map<String, Long> listObjects() throws IOException;
+
+  /** Returns the size of the object, if it exists. */
+  OptionalLong findSize(String name) throws IOException;
+
+  /** Returns fewer than {@code length} bytes only if the object ends before. */
+  byte[] readRange(String name, long offset, int length) throws IOException;
+
+  /**
+   * Stores an object atomically and durably.
+   *
+   * @return false if the object exists already, in which case it is unchanged
+   */
+  boolean createObject(String name, byte[] content) throws IOException;
+
+  /** Has no effect if the object does not exist. */
+  void deleteObject(String name) throws IOException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,49 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.EnumerationCursor;
+import io.intervalkv.client.EnumerationPage;
+import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.protocol.Key;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Reads the pages of a pinned snapshot within the rate limits. Thread-safe. */
+final class PageReader {
+  private static final int PAGE_ROW_COUNT = 1000;
+
+  record Page(List<Row> rows, Optional<EnumerationCursor> nextCursor) {}
+
+  private final PinnedSnapshot snapshot;
+  private final Predicate<Key> keyFilter;
+  private final TransferSettings settings;
+  private final Throttle throttle;
+
+  PageReader(
+      Database database,
+      PinnedSnapshot snapshot,
+      Predicate<Key> keyFilter,
+      TransferSettings settings) {
+    this.snapshot = snapshot;
+    this.keyFilter = keyFilter;
+    this.settings = settings;
+    this.throttle = Throttle.createForReads(database, settings);
+  }
+
+  Page readPage(EnumerationCursor cursor) throws InterruptedException {
+    EnumerationPage page =
+        Retries.callWithRetries(settings, () -> snapshot.readPage(cursor, PAGE_ROW_COUNT));
+    List<Row> rows =
+        page.rows().stream()
+            .map(value -> new Row(value.key(), Objects.requireNonNull(value.typedValue())))
+            .toList();
+    // A page of deleted keys has no rows, but costs the node as much as a full one.
+    throttle.waitForBatch(
+        page.nextCursor().isPresent() && rows.isEmpty() ? PAGE_ROW_COUNT : rows.size(),
+        Row.sumSizeBytes(rows));
+    return new Page(
+        rows.stream().filter(row -> keyFilter.test(row.key())).toList(), page.nextCursor());
+  }
+}

@@ -1,0 +1,132 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.RestoreInProgressException;
+import io.intervalkv.client.tooling.RestoreRun;
+import io.intervalkv.protocol.message.RestoreRecord;
+import io.intervalkv.protocol.message.RestoreRecord.Phase;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The files that one machine of a restore verifies and writes. A file has a position in the cluster
+ * once it is verified, and no machine writes a row before all files have one.
+ */
+final class RestoreShare {
+  private final Database database;
+  private final BackupReader reader;
+  private final TransferSettings settings;
+  private final List<FileSummary> files;
+  private boolean isVerified;
+
+  RestoreShare(Database database, BackupReader reader, TransferSettings settings) {
+    this.database = database;
+    this.reader = reader;
+    this.settings = settings;
+    this.files = reader.getManifest().files();
+  }
+
+  void verifyFiles() throws IOException, InterruptedException {
+    if (!isVerified) {
+      reader.verifyFiles(settings.machine());
+      isVerified = true;
+    }
+  }
+
+  void writeFiles(BatchWriter writer) throws IOException, InterruptedException {
+    verifyFiles();
+    if (settings.machine().machineCount() > 1) {
+      writer.createPositions(
+          IntStream.range(0, files.size()).filter(settings.machine()::includesFile));
+      waitForMachines(writer, "verification", (_, position) -> position.isPresent());
+    }
+    reader.visitVerifiedBlocks(
+        "restore",
+        settings.machine(),
+        writer.readPositions(files.size()),
+        (fileIndex, block) -> writeBlock(writer, fileIndex, block));
+  }
+
+  void waitForAllFiles(BatchWriter writer) throws InterruptedException {
+    waitForMachines(writer, "rows", (file, position) -> position.orElse(0) == file.byteCount());
+  }
+
+  /** Writes the files of a machine that is not the coordinator, and waits for the completion. */
+  void joinRestore(RestoreRun run) throws IOException, InterruptedException {
+    try {
+      RestoreRecord first =
+          Retries.waitForCoordinator(
+              settings,
+              "this restore",
+              () -> Optional.of(joinOwner(run)).filter(record -> record.phase() == Phase.WRITING));
+      BatchWriter writer = Restore.createWriter(database, settings, first);
+      RestoreRecord record = first;
+      for (boolean isWritten = false;
+          record.phase() == Phase.WRITING && record.jobId() == first.jobId();
+          record = joinOwner(run)) {
+        isWritten = isWritten || tryWriteFiles(writer);
+        Thread.sleep(Retries.DELAY);
+      }
+      if (record.phase() != Phase.COMPLETE || record.jobId() != first.jobId()) {
+        throw TransferException.createTakeover();
+      }
+    } catch (IOException | DatabaseException exception) {
+      throw TransferException.createInterruption("restore", exception);
+    }
+  }
+
+  private RestoreRecord joinOwner(RestoreRun run) throws InterruptedException {
+    return Retries.awaitWithRetries(
+        settings, () -> run.joinWriting(reader.getManifest().computeBackupId()));
+  }
+
+  /** Returns false if the restore has a new owner, such as a resumed coordinator. */
+  private boolean tryWriteFiles(BatchWriter writer) throws IOException, InterruptedException {
+    try {
+      writeFiles(writer);
+      return true;
+    } catch (TransferException exception) {
+      if (exception.getCause() instanceof RestoreInProgressException) {
+        return false;
+      }
+      throw exception;
+    }
+  }
+
+  private void waitForMachines(
+      BatchWriter writer, String subject, BiPredicate<FileSummary, OptionalLong> isFileReady)
+      throws InterruptedException {
+    for (List<Integer> loggedIndexes = List.of(); ; Thread.sleep(Retries.DELAY)) {
+      List<OptionalLong> positions = writer.findPositions(files.size());
+      List<Integer> machineIndexes =
+          IntStream.range(0, files.size())
+              .filter(index -> !isFileReady.test(files.get(index), positions.get(index)))
+              .mapToObj(index -> index % settings.machine().machineCount())
+              .distinct()
+              .sorted()
+              .toList();
+      if (machineIndexes.isEmpty()) {
+        return;
+      }
+      if (!machineIndexes.equals(loggedIndexes)) {
+        settings
+            .log()
+            .accept("waiting for the %s of --machine-index %s".formatted(subject, machineIndexes));
+        loggedIndexes = machineIndexes;
+      }
+    }
+  }
+
+  static void writeBlock(BatchWriter writer, int fileIndex, BlockFormat.Block block)
+      throws InterruptedException {
+    writer.writeBatch(
+        new Batch(fileIndex, block.offset(), block.endOffset(), block.rows()),
+        List.of(),
+        transaction -> block.rows().forEach(row -> transaction.restoreRow(row.key(), row.value())));
+  }
+}

@@ -1,0 +1,120 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.EnumerationCursor;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies one shard into a sequence of segments. Each ends with the cursor of the next, and none is
+ * replaced. So the store alone has the progress, and of two processes that copy the same shard,
+ * each continues after whichever segment was stored first. Confined to one thread at a time.
+ */
+final class ShardBackup {
+  /** With its last page, a segment usually fits into one read of a {@link SegmentReader}. */
+  private static final int TARGET_SEGMENT_BYTES = 7 << 20;
+
+  private final ObjectStore store;
+  private final int fileIndex;
+  private final String snapshotToken;
+  private FileSummary summary = FileSummary.EMPTY;
+
+  /** Null once all rows are stored. */
+  private volatile @Nullable EnumerationCursor cursor;
+
+  ShardBackup(ObjectStore store, int fileIndex, String snapshotToken, EnumerationCursor cursor) {
+    this.store = store;
+    this.fileIndex = fileIndex;
+    this.snapshotToken = snapshotToken;
+    this.cursor = cursor;
+  }
+
+  int getFileIndex() {
+    return fileIndex;
+  }
+
+  FileSummary getSummary() {
+    return summary;
+  }
+
+  boolean isComplete() {
+    return cursor == null;
+  }
+
+  /** Continues after the last segment of {@code sizesByName}. Returns whether that is a new one. */
+  boolean adoptSegments(Map<String, Long> sizesByName) throws IOException {
+    long lastOffset = -1;
+    long endOffset = summary.byteCount();
+    for (Long size;
+        endOffset > lastOffset
+            && (size = sizesByName.get(Manifest.formatSegmentName(fileIndex, endOffset))) != null;
+        endOffset += size) {
+      lastOffset = endOffset;
+    }
+    if (lastOffset >= 0) {
+      adoptSegment(lastOffset, endOffset - lastOffset);
+    }
+    return lastOffset >= 0;
+  }
+
+  /** Stores the next segment, which ends early at a low rate. Returns whether another follows. */
+  boolean copySegment(PageReader reader, Progress progress)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + WorkerPool.TICK_INTERVAL.toNanos();
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    Optional<EnumerationCursor> nextCursor = Optional.ofNullable(cursor);
+    long rowCount = summary.rowCount();
+    long checksum = summary.checksum();
+    do {
+      PageReader.Page page = reader.readPage(nextCursor.orElseThrow());
+      if (!page.rows().isEmpty()) {
+        BlockFormat.EncodedBlock block = BlockFormat.encodeRows(page.rows(), checksum);
+        content.writeBytes(block.bytes());
+        progress.addWork(page.rows().size(), block.bytes().length);
+        rowCount += page.rows().size();
+        checksum = block.checksum();
+      }
+      nextCursor = page.nextCursor();
+    } while (nextCursor.isPresent()
+        && content.size() < TARGET_SEGMENT_BYTES
+        && System.nanoTime() - deadlineNanos < 0);
+    BlockFormat.EncodedBlock trailer =
+        BlockFormat.encodeTrailer(
+            new BlockFormat.Trailer(
+                snapshotToken, rowCount, nextCursor.map(Object::toString).orElse("")),
+            checksum);
+    content.writeBytes(trailer.bytes());
+
+    String name = Manifest.formatSegmentName(fileIndex, summary.byteCount());
+    if (store.createObject(name, content.toByteArray())) {
+      summary = new FileSummary(rowCount, summary.byteCount() + content.size(), trailer.checksum());
+      cursor = nextCursor.orElse(null);
+    } else {
+      adoptSegment(
+          summary.byteCount(), store.findSize(name).orElseThrow(TransferException::createTakeover));
+    }
+    return !isComplete();
+  }
+
+  private void adoptSegment(long offset, long sizeBytes) throws IOException {
+    String name = Manifest.formatSegmentName(fileIndex, offset);
+    try {
+      BlockFormat.StoredTrailer stored = BlockFormat.readTrailer(store, name, sizeBytes);
+      BlockFormat.Trailer trailer = stored.trailer();
+      if (!trailer.snapshotToken().equals(snapshotToken)) {
+        throw new MalformedDataException("it belongs to another backup");
+      }
+      summary = new FileSummary(trailer.rowCount(), offset + sizeBytes, stored.checksum());
+      cursor =
+          trailer.nextCursor().isEmpty() ? null : EnumerationCursor.parse(trailer.nextCursor());
+    } catch (MalformedDataException exception) {
+      throw new TransferException(
+          "%s cannot be continued: %s; discard the progress with --abandon"
+              .formatted(store.describeObject(name), exception.getMessage()),
+          exception);
+    }
+  }
+}
