@@ -37,14 +37,9 @@ final class ChunkHandoff {
 
   private record LinkKey(NettyEventLoop target, boolean isUrgent) {}
 
-  private final NettyEventLoop loop;
   private final Map<LinkKey, Link> links = new ConcurrentHashMap<>();
   private final List<ChunkQueue> inboundQueues = new CopyOnWriteArrayList<>();
   private final ArrayDeque<Link> changedLinks = new ArrayDeque<>();
-
-  ChunkHandoff(NettyEventLoop loop) {
-    this.loop = loop;
-  }
 
   Route createRoute(NettyConnection connection, boolean isUrgent) {
     return new Route(

@@ -53,7 +53,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   private final AtomicLong sentBytes = new AtomicLong();
   final LargeFrameBudget largeFrameBudget = new LargeFrameBudget(this);
   final IncompleteFrameBudget incompleteFrameBudget = new IncompleteFrameBudget();
-  final ChunkHandoff handoff = new ChunkHandoff(this);
+  final ChunkHandoff handoff = new ChunkHandoff();
   final RequestPoller poller = new RequestPoller(this);
   final LoopGroup group;
   final WriteScheduler writeScheduler;

@@ -92,7 +92,8 @@ public final class Sockets {
   @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose registration fails.
   static void moveChannel(DuplexChannel channel, NettyEventLoop loop, Runnable task) {
     channel.config().setAutoRead(false);
-    if (loop.isLoopThread()) {
+    // The thread is no criterion, because it may run several loops.
+    if (channel.eventLoop().equals(loop.getIoLoop())) {
       loop.execute(task);
       return;
     }

@@ -9,6 +9,9 @@ import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
+import io.netty.channel.socket.SocketChannel;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -18,9 +21,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,6 +66,7 @@ class LoopWorkerTest {
       acceptors.add(
           (handshake, connection) ->
               new NumberListener(
+                  reason -> {},
                   number -> {
                     useState(loop, isInUse);
                     connection.send(writer -> writer.writeInt(number));
@@ -69,6 +75,7 @@ class LoopWorkerTest {
     try (NettyEventLoop clientLoop = new NettyEventLoop("client", true, fatalErrors::add);
         NettyServer server =
             NettyServer.listen(new NodeAddress("127.0.0.1", 0), loops, acceptors)) {
+      mergeLoops();
       List<AtomicInteger> echoCounts = new ArrayList<>();
       for (Handshake.Purpose purpose :
           List.of(Handshake.Purpose.REQUESTS, Handshake.Purpose.REPLICATION)) {
@@ -88,6 +95,22 @@ class LoopWorkerTest {
           }
         }
       }
+    }
+  }
+
+  @Test
+  void registersAnAcceptedChannelWithItsOwnerOnASharedThread() throws Exception {
+    mergeLoops();
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      SocketChannel channel = Sockets.createChannel();
+      loops.get(0).getIoLoop().register(channel).sync();
+      channel.connect(server.getLocalSocketAddress()).sync();
+      CompletableFuture<Void> move = new CompletableFuture<>();
+      loops
+          .get(0)
+          .execute(() -> Sockets.moveChannel(channel, loops.get(1), () -> move.complete(null)));
+      move.join();
+      assertThat((Object) channel.eventLoop()).isSameAs(loops.get(1).getIoLoop());
     }
   }
 
@@ -205,6 +228,7 @@ class LoopWorkerTest {
     CompletableFuture<Connection> connection = new CompletableFuture<>();
     NumberListener listener =
         new NumberListener(
+            Assertions::fail,
             number -> {
               assertThat(number).isEqualTo(echoCount.getAndIncrement());
               loop.schedule(
@@ -226,13 +250,16 @@ class LoopWorkerTest {
     return echoCount;
   }
 
-  private record NumberListener(IntConsumer consumer) implements ConnectionListener {
+  private record NumberListener(Consumer<String> closeHandler, IntConsumer consumer)
+      implements ConnectionListener {
     @Override
     public void handleFrame(BinaryReader frame) {
       consumer.accept(frame.readInt());
     }
 
     @Override
-    public void handleClose(String reason, boolean isRefused) {}
+    public void handleClose(String reason, boolean isRefused) {
+      closeHandler.accept(reason);
+    }
   }
 }
