@@ -1,5 +1,6 @@
 package io.intervalkv.server.placement;
 
+import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -49,12 +50,14 @@ final class MovePlanner {
       }
       int senderId = findSenderId(shard);
       NodeInfo source = draft.getHost(step.source());
-      // Each limit applies to the moves that its predicate selects. A lost node's replicas are
-      // rebuilt on all targets at once, since the surviving replicas pace their total rate.
+      // Each limit applies to the moves that its predicate selects. The replicas of a lost node
+      // are rebuilt on all targets at once, since the surviving replicas pace their total rate. An
+      // operator can remove such a node long before the map marks it as down.
+      boolean mayBeLost = source.isDown() || source.state() == NodeState.REMOVING;
       List<Predicate<RunningMove>> limits =
           List.of(
               move -> move.targetId == step.target().nodeId(),
-              move -> move.senderId == senderId && !source.isDown());
+              move -> move.senderId == senderId && !mayBeLost);
       if (source.isDown()
           || (!source.isAvailable()
               && condition.capacitiesByNodeId().containsKey(step.target().nodeId()))) {
