@@ -1,9 +1,8 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.server.node.NodeTuning;
-import io.intervalkv.client.CommitResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
@@ -13,22 +12,19 @@ import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.metadata.MembershipSettings;
-import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
-import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
- * A node with 14 replicas is lost and removed. The system properties {@code nodeCount},
- * {@code shardCount} and {@code streamSeconds} enlarge the run. Times are simulated.
+ * A node with 14 replicas is lost and removed. The system properties {@code nodeCount}, {@code
+ * shardCount} and {@code streamSeconds} enlarge the run. Times are simulated.
  */
 class ParallelRebuildTest {
   private static final int NODE_COUNT = Integer.getInteger("nodeCount", 12);

@@ -8,6 +8,8 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
+import io.intervalkv.storage.engine.DiskBudget;
+import io.intervalkv.storage.engine.DiskBudget.Use;
 import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.List;
@@ -20,23 +22,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the leaders of one loop's shards when the node's disk is almost full, so that they stop
- * keeping old versions. See journal/pins-and-disk-space.md.
+ * Measures one loop's disk and write rate, and passes the resulting {@link DiskBudget} on. It tells
+ * the leaders of the loop's shards when no space remains for old versions. See
+ * journal/pins-and-disk-space.md.
  */
 final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpaceMonitor.class);
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int RATE_SAMPLE_COUNT = 4;
-
-  /** The writes for which space must remain while the space of an ended pin returns. */
-  private static final long RECLAMATION_SECONDS = 60;
-
-  /** A log segment and a flush. */
-  private static final long MIN_LOOP_BYTES = 128L << 20;
-
-  /** The output of a compaction. */
-  private static final long MAX_LOOP_BYTES = 1L << 30;
 
   private final ReplicaEnvironment environment;
   private final List<ReplicaDriver> replicas;
@@ -46,9 +40,7 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
   private long loopBytesPerSecond;
   private long unsampledBytes;
   private long sampleNanos;
-  private long reserveBytes;
-  private long spareBytes;
-  private @Nullable DiskSpace lastSpace;
+  private @Nullable DiskBudget lastBudget;
   private long urgentUntilNanos = Long.MIN_VALUE;
   private boolean isReclamationUrgent;
 
@@ -69,24 +61,12 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
     this.sampleNanos = resources.eventLoop().getMonotonicNanos();
   }
 
-  /**
-   * Returns the free space below which pins end. A node with few writes has no large compactions
-   * soon, so a backup of its almost full disk still completes.
-   */
-  static long computeReserveBytes(long diskSizeBytes, int loopCount, long bytesPerSecond) {
-    long temporaryBytes =
-        Math.clamp(
-            bytesPerSecond * TimeUnit.HOURS.toSeconds(1),
-            loopCount * MIN_LOOP_BYTES,
-            loopCount * MAX_LOOP_BYTES);
-    return Math.min(temporaryBytes, diskSizeBytes / 4) + RECLAMATION_SECONDS * bytesPerSecond;
-  }
-
   /** Measures the disk now, and then periodically. */
   void measureDisk() {
     boolean isUrgent = sampleNanos < urgentUntilNanos;
     boolean hasUrgencyChanged = isReclamationUrgent != isUrgent;
     isReclamationUrgent = isUrgent;
+    long bytesPerSecond = nodeBytesPerSecond.get();
     resources
         .stateExecutors()
         .backgroundExecutor()
@@ -95,6 +75,7 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
               if (hasUrgencyChanged) {
                 resources.engine().setReclamationUrgent(isUrgent);
               }
+              resources.engine().setNodeWriteRate(bytesPerSecond);
               return resources.engine().measureDiskSpace();
             },
             this::handleMeasurement);
@@ -105,18 +86,19 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
   }
 
   void addCounters(Map<String, Long> counters) {
-    if (lastSpace != null) {
-      counters.putIfAbsent(CounterNames.DISK_FREE_BYTES, lastSpace.freeBytes());
-      counters.putIfAbsent(CounterNames.DISK_SIZE_BYTES, lastSpace.sizeBytes());
-      counters.putIfAbsent(CounterNames.DISK_RESERVE_BYTES, reserveBytes);
-      counters.putIfAbsent(CounterNames.DISK_SPARE_BYTES, Math.max(0, spareBytes));
+    if (lastBudget != null) {
+      counters.putIfAbsent(CounterNames.DISK_FREE_BYTES, lastBudget.space().freeBytes());
+      counters.putIfAbsent(CounterNames.DISK_SIZE_BYTES, lastBudget.space().sizeBytes());
+      counters.putIfAbsent(CounterNames.DISK_RESERVE_BYTES, lastBudget.computeFloorBytes(Use.PINS));
+      counters.putIfAbsent(
+          CounterNames.DISK_SPARE_BYTES, Math.max(0, lastBudget.computeNodeBytes(Use.SPARE)));
     }
   }
 
   private void handleMeasurement(Optional<DiskSpace> space) {
     resources.eventLoop().schedule(INTERVAL_NANOS, this::measureDisk);
     long bytesPerSecond = sampleWriteRate();
-    space.ifPresent(measured -> checkSpace(measured, bytesPerSecond));
+    space.ifPresent(measured -> applyBudget(new DiskBudget(measured, loopCount, bytesPerSecond)));
   }
 
   private long sampleWriteRate() {
@@ -129,34 +111,24 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
     return nodeBytesPerSecond.addAndGet(change);
   }
 
-  private void checkSpace(DiskSpace space, long bytesPerSecond) {
-    lastSpace = space;
-    reserveBytes = computeReserveBytes(space.sizeBytes(), loopCount, bytesPerSecond);
-    // The chunks in memtables do not use the disk yet.
-    long unflushedBytes = Math.min(loopCount * MIN_LOOP_BYTES, space.sizeBytes() / 8);
-    spareBytes = space.freeBytes() - reserveBytes - unflushedBytes;
-    // A repair restores the fault tolerance of its shard, so it may use a part of the reserve.
-    environment
-        .getCopySpaceBudget()
-        .setRemainingBytes(
-            spareBytes / loopCount,
-            (space.freeBytes() - reserveBytes / 4 * 3) / loopCount,
-            (space.freeBytes() - reserveBytes / 4) / loopCount);
-    if (space.freeBytes() >= reserveBytes) {
+  private void applyBudget(DiskBudget budget) {
+    lastBudget = budget;
+    environment.getCopySpaceBudget().setBudget(budget);
+    if (budget.hasSpace(Use.PINS)) {
       return;
     }
     // Urgent reclamation can slow the writes, which lowers the reserve.
-    urgentUntilNanos = sampleNanos + TimeUnit.SECONDS.toNanos(RECLAMATION_SECONDS);
+    urgentUntilNanos = sampleNanos + TimeUnit.SECONDS.toNanos(DiskBudget.RECLAMATION_SECONDS);
     if (!isReclamationUrgent && Endpoints.getLoopIndex(environment.getEndpoint()) == 0) {
       LOGGER.warn(
           "The disk has {} MiB free, below the reserve of {} MiB for writes of {} KiB/s; the pins of this node's shards end",
-          space.freeBytes() >> 20,
-          reserveBytes >> 20,
-          bytesPerSecond >> 10);
+          budget.space().freeBytes() >> 20,
+          budget.computeFloorBytes(Use.PINS) >> 20,
+          budget.writtenBytesPerSecond() >> 10);
     }
     Request report =
         new Request.ReportLowDiskSpace(
-            Endpoints.getNodeId(environment.getEndpoint()), space.freeBytes() < reserveBytes / 2);
+            Endpoints.getNodeId(environment.getEndpoint()), !budget.hasSpace(Use.VERSIONS));
     for (ReplicaDriver replica : replicas) {
       int shardId = replica.getShard().shardId();
       if (shardId != ClusterMap.METADATA_SHARD_ID && !isEmptyTarget(replica)) {

@@ -1,34 +1,30 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.storage.engine.DiskBudget;
+
 /**
- * The disk space that copies of replicas may take on one loop, for their data and for the log that
- * is retained for them. Confined to that loop.
+ * Applies the node's {@link DiskBudget} to the copies that one loop receives, and remembers a
+ * refusal. Confined to that loop.
  */
 public final class CopySpaceBudget {
-  private long remainingBytes = Long.MAX_VALUE;
-  private long unsecuredLogBytes = Long.MAX_VALUE;
-  private long voterBytes = Long.MAX_VALUE;
+  private DiskBudget budget = DiskBudget.UNLIMITED;
   private long retryNanos = Long.MIN_VALUE;
   private boolean hasRefusedCopy;
   private boolean hasReceivedChunk;
 
-  /**
-   * Follows each measurement of the disk. The values may be negative.
-   *
-   * @param newRemainingBytes the budget for new replicas, and for the log of lagging members
-   * @param newUnsecuredLogBytes the larger one for entries that only an incomplete quorum holds
-   * @param newVoterBytes the largest one, for the repair of voters
-   */
-  public void setRemainingBytes(
-      long newRemainingBytes, long newUnsecuredLogBytes, long newVoterBytes) {
-    remainingBytes = newRemainingBytes;
-    unsecuredLogBytes = newUnsecuredLogBytes;
-    voterBytes = newVoterBytes;
+  /** Follows each measurement of the disk. */
+  public void setBudget(DiskBudget newBudget) {
+    budget = newBudget;
+  }
+
+  /** Also counts the chunks since the last measurement. */
+  boolean hasSpace(DiskBudget.Use use) {
+    return budget.hasSpace(use);
   }
 
   /** Returns whether the copy of a new replica may start or continue. */
   boolean admitCopy(long nowNanos) {
-    hasRefusedCopy = isExhausted() || nowNanos < retryNanos;
+    hasRefusedCopy = !hasSpace(DiskBudget.Use.SPARE) || nowNanos < retryNanos;
     return !hasRefusedCopy;
   }
 
@@ -42,26 +38,13 @@ public final class CopySpaceBudget {
     retryNanos = newRetryNanos;
   }
 
-  boolean isExhaustedForUnsecuredLog() {
-    return unsecuredLogBytes <= 0;
-  }
-
-  boolean isExhaustedForVoter() {
-    return voterBytes <= 0;
-  }
-
   void recordWrite(int sizeBytes) {
-    remainingBytes -= sizeBytes;
-    voterBytes -= sizeBytes;
+    budget = budget.deductLoopBytes(sizeBytes);
     hasReceivedChunk = true;
   }
 
-  /** Returns whether another node has sent its state to this loop, and space is short. */
+  /** Returns whether another node has sent its state to this loop, and no space is spare. */
   public boolean isExhaustedAfterChunk() {
-    return hasReceivedChunk && isExhausted();
-  }
-
-  boolean isExhausted() {
-    return remainingBytes <= 0;
+    return hasReceivedChunk && !hasSpace(DiskBudget.Use.SPARE);
   }
 }

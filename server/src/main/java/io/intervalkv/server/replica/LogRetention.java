@@ -3,6 +3,7 @@ package io.intervalkv.server.replica;
 import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.raft.RaftRole;
+import io.intervalkv.storage.engine.DiskBudget;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,7 +64,7 @@ final class LogRetention {
 
   /** Returns the index after which all entries are retained. */
   long findRetainedIndex(long nowNanos) {
-    if (spaceBudget.isExhausted()) {
+    if (!spaceBudget.hasSpace(DiskBudget.Use.SPARE)) {
       return raft.getSecuredIndex();
     }
     return raft.getRole() == RaftRole.LEADER

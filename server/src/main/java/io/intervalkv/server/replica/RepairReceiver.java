@@ -7,6 +7,7 @@ import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame.RepairData;
 import io.intervalkv.server.peer.PeerFrame.RepairRequest;
 import io.intervalkv.server.peer.PeerFrame.RepairStatus;
+import io.intervalkv.storage.engine.DiskBudget;
 import io.intervalkv.storage.state.RepairQuery;
 import io.intervalkv.storage.state.ReplicaState;
 import io.intervalkv.storage.state.ShardState;
@@ -68,6 +69,7 @@ final class RepairReceiver {
   private boolean hasLoggedSpaceShortage;
   private long nextStepNanos = Long.MIN_VALUE;
   private int failureCount;
+  private int rangeStepCount;
 
   /** Doubles with each expiry, so that a repair also finishes if all sources are slow. */
   private long sourceTimeoutNanos;
@@ -171,6 +173,7 @@ final class RepairReceiver {
     if (source == null) {
       return;
     }
+    rangeStepCount++;
     Step newStep = new Step(0);
     step = newStep;
     state
@@ -184,15 +187,32 @@ final class RepairReceiver {
             });
   }
 
-  /** Prefers the followers, which serve no requests, and changes the source after a failure. */
+  /**
+   * Prefers the followers, which serve no requests, and changes the source after a failure. If
+   * further moves would share the rate of that follower, the steps alternate among all sources.
+   */
   private @Nullable Peer selectSource() {
+    int shardId = shardSupplier.get().shardId();
     List<Integer> sourceIds = new ArrayList<>(raft.getMembership().voters());
-    Collections.rotate(sourceIds, shardSupplier.get().shardId());
     sourceIds.removeIf(id -> id == raft.getMemberId() || !peers.getPeer(id).isResponsive());
-    sourceIds.sort(Comparator.comparing(id -> id == raft.getLeaderId()));
-    return sourceIds.isEmpty()
-        ? null
-        : peers.getPeer(sourceIds.get(Math.floorMod(failureCount, sourceIds.size())));
+    if (sourceIds.isEmpty()) {
+      return null;
+    }
+    Collections.rotate(sourceIds, shardId);
+    List<Integer> preferredIds =
+        sourceIds.stream().sorted(Comparator.comparing(id -> id == raft.getLeaderId())).toList();
+    if (countMoves(preferredIds.getFirst()) <= settings.fullRateCount()) {
+      return peers.getPeer(preferredIds.get(failureCount % sourceIds.size()));
+    }
+    // A source that has failed must not delay every other step.
+    return peers.getPeer(
+        sourceIds.get((failureCount > 0 ? failureCount : rangeStepCount) % sourceIds.size()));
+  }
+
+  private long countMoves(int memberId) {
+    return environment.getClusterMap().getDataShards().stream()
+        .filter(shard -> shard.move() != null && shard.replicas().contains(memberId))
+        .count();
   }
 
   private void sendQuery(Step newStep, Peer source, RepairQuery query) {
@@ -292,7 +312,7 @@ final class RepairReceiver {
 
   /** A voter's repair pauses on a full disk. An optional copy that does not fit is deleted. */
   private boolean hasSpaceForChunk() {
-    if (isCopyOptional() && spaceBudget.isExhausted()) {
+    if (isCopyOptional() && !spaceBudget.hasSpace(DiskBudget.Use.SPARE)) {
       long delayNanos = settings.spaceRetryDelay().toNanos();
       spaceBudget.delayCopies(
           getNanos() + delayNanos + environment.getEventLoop().getRandom().nextLong(delayNanos));
@@ -300,7 +320,7 @@ final class RepairReceiver {
       raft.suspendStateMachine();
       return admitCopy();
     }
-    if (spaceBudget.isExhaustedForVoter()) {
+    if (!spaceBudget.hasSpace(DiskBudget.Use.REPAIR)) {
       logSpaceShortage();
       return false;
     }

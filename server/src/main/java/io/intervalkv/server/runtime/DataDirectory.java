@@ -12,6 +12,8 @@ import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.formation.SettingsCheck;
 import io.intervalkv.server.node.NodeConfig;
+import io.intervalkv.storage.engine.DiskBudget;
+import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbDirectory;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
@@ -61,9 +63,6 @@ final class DataDirectory implements AutoCloseable {
   private static final String LOCK_NAME = "lock";
   private static final String PROBE_NAME = "probe.tmp";
   private static final int PROBE_BYTES = 4096;
-
-  /** For the log segments of additional loops. */
-  private static final long MIN_GROWTH_RESERVE_BYTES = 1L << 30;
 
   private final Path path;
   private final FileChannel lockChannel;
@@ -193,7 +192,8 @@ final class DataDirectory implements AutoCloseable {
     int storedLoopCount = record.requireMember().loopCount();
     int loopCount =
         isAutomatic
-            ? LoopCounts.selectForMember(processLoopCount, record, this::hasSpaceForCopy)
+            ? LoopCounts.selectForMember(
+                processLoopCount, record, () -> hasSpaceForCopy(processLoopCount))
             : config.loopCount();
     SettingsCheck.verifyRecord(record, config.cluster(), config.describeNode(loopCount));
     if (record.requireCluster().founding().settings().replicationFactor()
@@ -238,7 +238,7 @@ final class DataDirectory implements AutoCloseable {
         || (Files.isDirectory(loopPath) && RocksDbDirectory.hasTables(loopPath));
   }
 
-  private boolean hasSpaceForCopy() {
+  private boolean hasSpaceForCopy(int loopCount) {
     long dataBytes = 0;
     for (int loopIndex = 0; loopIndex < countLoopDirectories(path); loopIndex++) {
       try (Stream<Path> files =
@@ -248,7 +248,8 @@ final class DataDirectory implements AutoCloseable {
         throw new StorageIoException("cannot list " + path + ": " + exception, exception);
       }
     }
-    return getFreeBytes() >= dataBytes + MIN_GROWTH_RESERVE_BYTES;
+    DiskSpace space = new DiskSpace(getFreeBytes(), path.toFile().getTotalSpace());
+    return new DiskBudget(space, loopCount, 0).computeNodeBytes(DiskBudget.Use.SPARE) >= dataBytes;
   }
 
   /** Returns the cluster of the node record, unless that has none or is lost. */

@@ -268,6 +268,11 @@ public final class ReplaceableEngine implements StorageEngine {
   }
 
   @Override
+  public void setNodeWriteRate(long bytesPerSecond) {
+    useEngine(engine -> engine.setNodeWriteRate(bytesPerSecond));
+  }
+
+  @Override
   public void setReclamationUrgent(boolean isUrgent) {
     isReclamationUrgent = isUrgent;
     useEngine(engine -> engine.setReclamationUrgent(isUrgent));

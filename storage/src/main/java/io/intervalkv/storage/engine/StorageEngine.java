@@ -93,6 +93,9 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
     return Optional.empty();
   }
 
+  /** Sets the rate from which the engine computes the node's {@link DiskBudget}. */
+  default void setNodeWriteRate(long bytesPerSecond) {}
+
   /** While {@code isUrgent}, the space of deleted entries returns at once, at any cost in I/O. */
   default void setReclamationUrgent(boolean isUrgent) {}
 

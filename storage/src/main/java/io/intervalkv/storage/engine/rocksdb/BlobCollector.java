@@ -1,6 +1,9 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.storage.engine.DiskBudget;
+import io.intervalkv.storage.engine.DiskBudget.Use;
 import io.intervalkv.storage.engine.KeySpace;
+import java.io.File;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -17,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Returns the disk space of deleted large values, on a thread of its own. RocksDB's built-in policy
  * copies a fixed share of all blob files in each compaction, however little garbage there is, and
- * does nothing without writes. See journal/large-values.md.
+ * does nothing without writes. See journal/large-values.md and journal/disk-budget.md.
  */
 final class BlobCollector implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BlobCollector.class);
@@ -27,18 +30,21 @@ final class BlobCollector implements AutoCloseable {
   /** A deletion counts as garbage only once a compaction has met it with its value. */
   private static final int CHECK_COUNT_PER_KEY_COMPACTION = 15;
 
-  /** Above this share, the live values of the oldest files are copied to new ones. */
-  private static final double MAX_GARBAGE_RATIO = 0.25;
+  /**
+   * Above this share of garbage, the live values of the oldest files are copied to new ones. With
+   * uniform updates, each value is then written 2.7 times.
+   */
+  private static final double MAX_GARBAGE_RATIO = 0.2;
+
+  /** The share without spare disk space, at which each value is written 10 times. */
+  private static final double MIN_GARBAGE_RATIO = 0.05;
 
   private static final long MIN_GARBAGE_BYTES = 16 << 20;
 
-  /** One step covers this much or a sixteenth of the files, which it needs as temporary space. */
+  /** One step covers this much or this share of the files, which it needs as temporary space. */
   private static final long MIN_STEP_BYTES = 128 << 20;
 
-  private static final double MIN_STEP_RATIO = 1.0 / 16;
-
-  /** Covers the snapshot chunks between two measurements, and the pause of compactions. */
-  private static final long INSTALL_MARGIN_BYTES = 2 * CompactionGuard.MIN_FREE_BYTES;
+  private static final double MIN_STEP_RATIO = 1.0 / 32;
 
   /** Three minutes, which outlast the delay after an aborted compaction. */
   private static final int MAX_FAILED_CHECK_COUNT = 90;
@@ -88,12 +94,10 @@ final class BlobCollector implements AutoCloseable {
     deletedRangeCount.incrementAndGet();
   }
 
-  /**
-   * @param freeBytes see {@link RocksDbEngine#measureFreeShareBytes}
-   */
-  void checkSpace(long freeBytes) throws RocksDBException {
-    long liveBytes = getProperty("live-blob-file-size");
-    isSpaceShort = liveBytes > 0 && freeBytes < computeStepBytes(liveBytes) + INSTALL_MARGIN_BYTES;
+  void checkSpace(DiskBudget budget) throws RocksDBException {
+    long fileBytes = getFileBytes();
+    isSpaceShort =
+        fileBytes > 0 && budget.computeLoopBytes(Use.REPAIR) < computeStepBytes(fileBytes);
   }
 
   /**
@@ -155,7 +159,7 @@ final class BlobCollector implements AutoCloseable {
     }
     // The limit ends the loop if an open snapshot keeps the garbage alive.
     for (int stepCount = 0; stepCount < 1 / MIN_STEP_RATIO && hasExcessGarbage(); stepCount++) {
-      if (!relocateOldestFiles(computeStepBytes(getProperty("live-blob-file-size")))) {
+      if (relocateOldestFiles() == 0) {
         return;
       }
     }
@@ -170,17 +174,15 @@ final class BlobCollector implements AutoCloseable {
     boolean isInterrupted = false;
     try {
       boolean canContinue = compactKeys();
-      long remainingBytes = getProperty("live-blob-file-size");
+      long remainingBytes = getFileBytes();
       while (canContinue && remainingBytes > 0 && getGarbageBytes() > MIN_GARBAGE_BYTES) {
-        long freeBytes = engine.measureFreeShareBytes();
-        checkSpace(freeBytes);
+        checkSpace(engine.measureDiskBudget());
         if (!isSpaceShort) {
           isInterrupted = true;
           return;
         }
-        long stepBytes =
-            Math.min(computeStepBytes(getProperty("live-blob-file-size")), freeBytes / 3);
-        canContinue = stepBytes > 0 && relocateOldestFiles(stepBytes);
+        long stepBytes = relocateOldestFiles();
+        canContinue = stepBytes > 0;
         remainingBytes -= stepBytes;
       }
       isInterrupted = !canContinue && ++failedCheckCount < MAX_FAILED_CHECK_COUNT;
@@ -192,20 +194,40 @@ final class BlobCollector implements AutoCloseable {
     }
   }
 
-  private static long computeStepBytes(long liveBytes) {
-    return Math.max(MIN_STEP_BYTES, (long) (MIN_STEP_RATIO * liveBytes));
+  private static long computeStepBytes(long fileBytes) {
+    return Math.max(MIN_STEP_BYTES, (long) (MIN_STEP_RATIO * fileBytes));
   }
 
-  /** Returns false if the compaction was refused or aborted. */
-  private boolean relocateOldestFiles(long stepBytes) throws RocksDBException {
-    double ratio = (double) stepBytes / getProperty("live-blob-file-size");
-    // RocksDB rounds the number of files down.
-    setRelocatedRatio(Math.min(1, ratio + 1.0 / getProperty("num-blob-files")));
+  /**
+   * Copies the live values of at least one file, and of further ones within a third of the free
+   * space.
+   *
+   * @return the size of those files, or 0 if the compaction was refused or aborted
+   */
+  private long relocateOldestFiles() throws RocksDBException {
+    long maxStepBytes =
+        Math.min(
+            computeStepBytes(getFileBytes()),
+            engine.measureDiskBudget().computeLoopBytes(Use.LOG) / 3);
+    // The files of flushes are much smaller than those of earlier steps.
+    long[] fileSizes = engine.listBlobFiles().stream().mapToLong(File::length).toArray();
+    int fileCount = 0;
+    long stepBytes = 0;
+    while (fileCount < fileSizes.length
+        && (fileCount == 0 || stepBytes + fileSizes[fileCount] <= maxStepBytes)) {
+      stepBytes += fileSizes[fileCount++];
+    }
+    // RocksDB rounds the number of files down, so the ratio must not be slightly too low.
+    setRelocatedRatio(Math.min(1, (fileCount + 0.01) / Math.max(1, fileSizes.length)));
     try {
-      return compactKeys();
+      return compactKeys() ? stepBytes : 0;
     } finally {
       setRelocatedRatio(0);
     }
+  }
+
+  private long getFileBytes() throws RocksDBException {
+    return getProperty("live-blob-file-size");
   }
 
   long getGarbageBytes() throws RocksDBException {
@@ -213,8 +235,19 @@ final class BlobCollector implements AutoCloseable {
   }
 
   private boolean hasExcessGarbage() throws RocksDBException {
-    return getGarbageBytes()
-        > Math.max(MIN_GARBAGE_BYTES, MAX_GARBAGE_RATIO * getProperty("live-blob-file-size"));
+    long garbageBytes = getGarbageBytes();
+    long spareBytes = engine.measureDiskBudget().computeLoopBytes(Use.SPARE);
+    return garbageBytes > computeToleratedBytes(getFileBytes(), garbageBytes, spareBytes);
+  }
+
+  /** Garbage may take half of the space that would be spare without it. */
+  private static long computeToleratedBytes(long fileBytes, long garbageBytes, long spareBytes) {
+    return Math.max(
+        MIN_GARBAGE_BYTES,
+        Math.clamp(
+            garbageBytes / 2 + spareBytes / 2,
+            (long) (MIN_GARBAGE_RATIO * fileBytes),
+            (long) (MAX_GARBAGE_RATIO * fileBytes)));
   }
 
   /** Cheap, because the tables hold only keys. Its flush is atomic over all column families. */

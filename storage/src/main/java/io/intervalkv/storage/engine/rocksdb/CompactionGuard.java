@@ -1,5 +1,7 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.storage.engine.DiskBudget;
+import io.intervalkv.storage.engine.DiskBudget.Use;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -21,12 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class CompactionGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(CompactionGuard.class);
-
-  /** A log segment. It is below the space with which a node restarts. */
-  static final long MIN_FREE_BYTES = 32L << 20;
-
-  /** A manual compaction may use half of this, which is more than it writes between two checks. */
-  private static final long MIN_MANUAL_FREE_BYTES = 8L << 20;
 
   /** By then, deletions or an operator may have made room, or a repair has removed the damage. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -116,8 +112,7 @@ final class CompactionGuard {
       byte @Nullable [] endKey,
       CompactRangeOptions options)
       throws RocksDBException {
-    if (suspensionNanosByFamily.containsKey(family)
-        || !admitManualCompaction(engine.measureFreeShareBytes())) {
+    if (suspensionNanosByFamily.containsKey(family) || !admitManualCompaction()) {
       return false;
     }
     try {
@@ -135,12 +130,20 @@ final class CompactionGuard {
     }
   }
 
-  private synchronized boolean admitManualCompaction(long freeBytes) {
-    if (isStopped || isManualRetryDelayed || freeBytes < MIN_MANUAL_FREE_BYTES) {
+  private synchronized boolean admitManualCompaction() {
+    if (isStopped || isManualRetryDelayed) {
+      return false;
+    }
+    if (!engine.measureDiskBudget().hasSpace(Use.COLLECTION)) {
+      engine.deleteReserveFile();
+    }
+    DiskBudget budget = engine.measureDiskBudget();
+    if (!budget.hasSpace(Use.COLLECTION)) {
       return false;
     }
     if (manualCompactionCount++ == 0) {
-      manualAbortBytes = Math.min(MIN_FREE_BYTES, freeBytes / 2);
+      manualAbortBytes =
+          Math.min(budget.computeFloorBytes(Use.COMPACTION), budget.computeNodeBytes(Use.LOG) / 2);
     }
     return true;
   }
@@ -148,28 +151,26 @@ final class CompactionGuard {
   /**
    * Aborts a compaction before it fills the disk. The size of its output is not known in advance,
    * and is smallest when it frees the most space.
-   *
-   * @param freeBytes see {@link RocksDbEngine#measureFreeShareBytes}
    */
-  synchronized void checkSpace(long freeBytes, long nowNanos) throws RocksDBException {
+  synchronized void checkSpace(DiskBudget budget, long nowNanos) throws RocksDBException {
     if (isStopped) {
       return;
     }
     isManualRetryDelayed &= nowNanos - manualAbortNanos < RETRY_DELAY_NANOS;
     if (!isPaused) {
-      if (freeBytes < MIN_FREE_BYTES) {
+      if (!budget.hasSpace(Use.COMPACTION)) {
         LOGGER.warn("The compactions of {} pause, because the disk is almost full", engine);
         pauseNanos = nowNanos;
         abortCompactions();
         isPaused = true;
       }
     } else if (manualCompactionCount > 0) {
-      if (freeBytes < manualAbortBytes) {
+      if (budget.computeNodeBytes(Use.LOG) < manualAbortBytes) {
         isManualRetryDelayed = true;
         manualAbortNanos = nowNanos;
         abortCompactions();
       }
-    } else if (nowNanos - pauseNanos >= RETRY_DELAY_NANOS && freeBytes >= MIN_FREE_BYTES) {
+    } else if (nowNanos - pauseNanos >= RETRY_DELAY_NANOS && budget.hasSpace(Use.COMPACTION)) {
       setAutoCompactionsDisabled(false);
       isPaused = false;
     }

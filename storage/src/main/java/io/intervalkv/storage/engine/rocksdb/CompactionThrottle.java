@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.storage.engine.DiskBudget;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.RateLimiter;
@@ -35,7 +36,10 @@ final class CompactionThrottle implements AutoCloseable {
   private static final int DELETION_RATE_FACTOR = 2;
   private static final long DELETION_STEP_BYTES = 4 << 20;
 
-  /** Files are deleted at once while those that wait exceed both this size and this ratio. */
+  /**
+   * Files are deleted at once while those that wait exceed both this size and this ratio, or a
+   * quarter of the spare disk space.
+   */
   private static final long MAX_TRASH_BYTES = 1536L << 20;
 
   /** RocksDB relates it to the size of all files, including those that wait. */
@@ -47,6 +51,7 @@ final class CompactionThrottle implements AutoCloseable {
           MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS, FAIRNESS, RateLimiterMode.READS_ONLY);
 
   private volatile boolean isDisabled;
+  private volatile long spareBytes = Long.MAX_VALUE;
   private volatile long maxBytesPerSecond = UNLIMITED_BYTES_PER_SECOND;
 
   CompactionThrottle() throws RocksDBException {
@@ -80,8 +85,10 @@ final class CompactionThrottle implements AutoCloseable {
   }
 
   /** Takes effect with the next {@link #updateRate}, also while the throttle is disabled. */
-  void setMaxBytesPerSecond(long newValue) {
-    maxBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, newValue);
+  void setDiskBudget(DiskBudget budget) {
+    // Until the next measurement, a compaction then writes at most a quarter of the free space.
+    maxBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, budget.computeLoopBytes(DiskBudget.Use.LOG));
+    spareBytes = Math.max(0, budget.computeLoopBytes(DiskBudget.Use.SPARE));
   }
 
   void updateRate(long backlogBytes, long excessTableCount, long blobGarbageBytes) {
@@ -91,9 +98,9 @@ final class CompactionThrottle implements AutoCloseable {
             : computeBytesPerSecond(backlogBytes, excessTableCount, blobGarbageBytes);
     limiter.setBytesPerSecond(Math.min(bytesPerSecond, maxBytesPerSecond));
     fileManager.setDeleteRateBytesPerSecond(DELETION_RATE_FACTOR * bytesPerSecond);
-    fileManager.setMaxTrashDBRatio(
-        Math.max(
-            MAX_TRASH_RATIO, (double) MAX_TRASH_BYTES / Math.max(1, fileManager.getTotalSize())));
+    double totalBytes = Math.max(1, fileManager.getTotalSize());
+    double maxTrashBytes = Math.max(MAX_TRASH_BYTES, MAX_TRASH_RATIO * totalBytes);
+    fileManager.setMaxTrashDBRatio(Math.min(maxTrashBytes, spareBytes / 4.0) / totalBytes);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.storage.engine.DiskBudget;
 import io.intervalkv.storage.engine.KeySpace;
 import java.util.List;
 import java.util.Queue;
@@ -88,10 +89,8 @@ final class RangeCollector implements AutoCloseable {
     long tableBytes =
         database.getLongProperty(
             engine.getColumnFamily(KeySpace.ROWS), "rocksdb.live-sst-files-size");
-    return engine.measureFreeShareBytes()
-        < deletedBytes.get()
-            + Math.min(tableBytes, MAX_OUTPUT_BYTES)
-            + CompactionGuard.MIN_FREE_BYTES;
+    return engine.measureDiskBudget().computeLoopBytes(DiskBudget.Use.COMPACTION)
+        < deletedBytes.get() + Math.min(tableBytes, MAX_OUTPUT_BYTES);
   }
 
   /** Returns the size of the deleted ranges that no collector has compacted. */

@@ -1,6 +1,7 @@
 package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.engine.ContentCheck;
+import io.intervalkv.storage.engine.DiskBudget;
 import io.intervalkv.storage.engine.EngineDirectory;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
@@ -31,12 +32,10 @@ public final class RocksDbDirectory implements EngineDirectory {
   private static final Pattern LATER_NAME = Pattern.compile(FIRST_NAME + "\\.([1-9][0-9]{0,8})");
   private static final String MARKER_SUFFIX = ".incomplete";
 
-  /** A log segment, and the writes between two steps of a copy. */
-  private static final long COPY_MARGIN_BYTES = CompactionGuard.MIN_FREE_BYTES + (16L << 20);
-
   private final Path path;
   private final RocksDbResources resources;
   private final StorageDirectory directory;
+  private final ReserveFile reserveFile;
   private final boolean isRebuildable;
   private final ContentCheck check;
   private int generation;
@@ -56,6 +55,7 @@ public final class RocksDbDirectory implements EngineDirectory {
     this.path = path;
     this.resources = resources;
     this.directory = LocalDirectory.openDirectory(path);
+    this.reserveFile = new ReserveFile(directory);
   }
 
   /** Deletes the files in the loop directory {@code path} that its closed databases do not need. */
@@ -149,16 +149,17 @@ public final class RocksDbDirectory implements EngineDirectory {
 
   @Override
   public synchronized boolean hasSpaceForCopy(double share) {
-    return path.toFile().getUsableSpace()
-        >= share * Objects.requireNonNull(engine).getLiveFileBytes();
+    RocksDbEngine current = Objects.requireNonNull(engine);
+    return current.measureDiskBudget().computeNodeBytes(DiskBudget.Use.LOG)
+        >= share * current.getLiveFileBytes();
   }
 
   @Override
   public synchronized boolean hasSpaceToContinueCopy() {
-    return path.toFile().getUsableSpace()
-        >= COPY_MARGIN_BYTES
-            + Objects.requireNonNull(engine).getUnflushedBytes()
-            + Objects.requireNonNull(replacement).getUnflushedBytes();
+    return Objects.requireNonNull(engine)
+            .measureDiskBudget()
+            .computeNodeBytes(DiskBudget.Use.REPAIR)
+        >= Objects.requireNonNull(replacement).getUnflushedBytes();
   }
 
   @Override
@@ -219,7 +220,8 @@ public final class RocksDbDirectory implements EngineDirectory {
   private RocksDbEngine openDatabase(int number) {
     Path databasePath = path.resolve(formatName(number));
     DatabaseVerifier.verifyDatabase(databasePath, check);
-    return RocksDbEngine.openEngine(databasePath, resources);
+    return RocksDbEngine.openEngine(
+        databasePath, resources, databasePath.toFile()::getUsableSpace, reserveFile);
   }
 
   private static List<Integer> listGenerations(StorageDirectory directory) {

@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.storage.engine.DiskBudget;
 import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineSnapshot;
@@ -85,6 +86,7 @@ public final class RocksDbEngine implements StorageEngine {
   final RangeCollector rangeCollector;
   final CompactionGuard compactionGuard;
   private final LongSupplier usableBytes;
+  private final @Nullable ReserveFile reserveFile;
   private final RocksDbCursor cachedCursor;
   private final BackgroundErrors backgroundErrors = new BackgroundErrors(this);
 
@@ -94,6 +96,7 @@ public final class RocksDbEngine implements StorageEngine {
           2, Thread.ofPlatform().daemon().name("rocksdb-errors").factory());
 
   private volatile boolean isReclamationUrgent;
+  private volatile long nodeBytesPerSecond;
   private final FileScrubber scrubber;
   private final BitFlipCorrector corrector = new BitFlipCorrector();
 
@@ -104,8 +107,13 @@ public final class RocksDbEngine implements StorageEngine {
   private boolean hasUnreportedCorrection;
 
   @SuppressWarnings("MustBeClosedChecker") // The cursor closes its arena.
-  private RocksDbEngine(Path directory, RocksDbResources resources, LongSupplier usableBytes) {
+  private RocksDbEngine(
+      Path directory,
+      RocksDbResources resources,
+      LongSupplier usableBytes,
+      @Nullable ReserveFile reserveFile) {
     this.usableBytes = usableBytes;
+    this.reserveFile = reserveFile;
     this.directory = directory;
     this.resources = resources;
     try {
@@ -150,7 +158,15 @@ public final class RocksDbEngine implements StorageEngine {
 
   static RocksDbEngine openEngine(
       Path directory, RocksDbResources resources, LongSupplier usableBytes) {
-    RocksDbEngine engine = new RocksDbEngine(directory, resources, usableBytes);
+    return openEngine(directory, resources, usableBytes, null);
+  }
+
+  static RocksDbEngine openEngine(
+      Path directory,
+      RocksDbResources resources,
+      LongSupplier usableBytes,
+      @Nullable ReserveFile reserveFile) {
+    RocksDbEngine engine = new RocksDbEngine(directory, resources, usableBytes, reserveFile);
     resources.registerDatabase();
     engine.blobCollector.startChecks();
     engine.rowCollector.startChecks();
@@ -160,7 +176,22 @@ public final class RocksDbEngine implements StorageEngine {
     var _ =
         engine.errorChecker.scheduleWithFixedDelay(
             engine::checkCompactionDamage, 0, ERROR_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    var _ =
+        engine.errorChecker.scheduleWithFixedDelay(
+            engine::extendReserveFile, 0, ERROR_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     return engine;
+  }
+
+  void extendReserveFile() {
+    if (reserveFile != null && !reserveFile.isComplete()) {
+      reserveFile.extendFile(measureDiskBudget(), getLiveFileBytes());
+    }
+  }
+
+  void deleteReserveFile() {
+    if (reserveFile != null) {
+      reserveFile.deleteFile();
+    }
   }
 
   /** The copy that replaces a damaged database may lack space, so its compactions must resume. */
@@ -182,24 +213,29 @@ public final class RocksDbEngine implements StorageEngine {
   private void checkBackgroundWork() {
     backgroundErrors.stopAfterFailure(database);
     try {
-      long freeBytes = measureFreeShareBytes();
-      // Until the next check, a compaction then writes at most a quarter of that.
-      throttle.setMaxBytesPerSecond(freeBytes);
-      blobCollector.checkSpace(freeBytes);
+      DiskBudget budget = measureDiskBudget();
+      throttle.setDiskBudget(budget);
+      blobCollector.checkSpace(budget);
       updateCompactionRate();
-      compactionGuard.checkSpace(freeBytes, System.nanoTime());
+      compactionGuard.checkSpace(budget, System.nanoTime());
     } catch (RocksDBException | RuntimeException exception) {
       backgroundErrors.stopDatabase(database, exception);
     }
   }
 
-  /**
-   * Returns the free space that this database has after a flush. The databases of a process may
-   * share one disk.
-   */
-  long measureFreeShareBytes() {
-    return usableBytes.getAsLong() / Math.max(1, resources.getDatabaseCount())
-        - getUnflushedBytes();
+  /** Returns the budget after a flush. The databases of a process may share one disk. */
+  DiskBudget measureDiskBudget() {
+    DiskSpace space = new DiskSpace(usableBytes.getAsLong(), directory.toFile().getTotalSpace());
+    return new DiskBudget(space, Math.max(1, resources.getDatabaseCount()), nodeBytesPerSecond)
+        .deductLoopBytes(getUnflushedBytes());
+  }
+
+  /** Returns the oldest file first. */
+  List<File> listBlobFiles() throws RocksDBException {
+    return scrubber.listLiveFiles().values().stream()
+        .filter(path -> path.toString().endsWith(".blob"))
+        .map(Path::toFile)
+        .toList();
   }
 
   long getUnflushedBytes() {
@@ -256,7 +292,7 @@ public final class RocksDbEngine implements StorageEngine {
         blobCollector.reportDeletions();
       }
       if (writer.hasLargeRangeDeletion()) {
-        blobCollector.checkSpace(measureFreeShareBytes());
+        blobCollector.checkSpace(measureDiskBudget());
         blobCollector.reportDeletedRange();
       }
     } catch (RocksDBException exception) {
@@ -273,6 +309,11 @@ public final class RocksDbEngine implements StorageEngine {
     // Both sizes are 0 after an error.
     return Optional.of(new DiskSpace(file.getUsableSpace(), file.getTotalSpace()))
         .filter(space -> space.sizeBytes() > 0);
+  }
+
+  @Override
+  public void setNodeWriteRate(long bytesPerSecond) {
+    nodeBytesPerSecond = bytesPerSecond;
   }
 
   @Override

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Env;
 import org.rocksdb.Priority;
@@ -183,6 +184,31 @@ class RocksDbEngineTest {
     }
     assertThat(listFiles(".blob").stream().mapToLong(file -> file.toFile().length()).sum())
         .isLessThan(41L * valueBytes);
+  }
+
+  /** An eighth of each file is garbage. With 200 MiB, no space is spare. */
+  @ParameterizedTest
+  @CsvSource({"200,true", "10000,false"})
+  void collectsLessGarbageWhileSpaceIsSpare(long freeMebibytes, boolean isCollected)
+      throws Exception {
+    try (RocksDbEngine engine =
+        RocksDbEngine.openEngine(directory, resources, () -> freeMebibytes << 20)) {
+      byte[] value = new byte[1 << 20];
+      for (int index = 0; index < 160; index++) {
+        byte[] key = createKey(index, 0);
+        engine.write(batch -> batch.put(KeySpace.LARGE_ROWS, key, value));
+      }
+      engine.flush();
+      engine.write(
+          batch ->
+              IntStream.range(0, 20)
+                  .forEach(index -> batch.delete(KeySpace.LARGE_ROWS, createKey(8 * index, 0))));
+
+      engine.blobCollector.submitCollection().get();
+
+      assertThat(engine.blobCollector.getGarbageBytes() <= 16 << 20).isEqualTo(isCollected);
+      assertThat(countEntries(engine, KeySpace.LARGE_ROWS)).isEqualTo(140);
+    }
   }
 
   @Test

@@ -2,7 +2,10 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.storage.engine.DiskBudget;
+import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RocksDbLimitsTest {
   private static final int MAX_OPEN_FILE_COUNT = 20;
@@ -111,7 +113,7 @@ class RocksDbLimitsTest {
             RocksDbEngine.openEngine(
                 directory, resources, () -> diskBytes.get() - sumFileBytes())) {
       // The eighth table starts a compaction of 46 MiB, and 8 MiB are left for its output.
-      diskBytes.set(((46 + 8) << 20) + CompactionGuard.MIN_FREE_BYTES);
+      diskBytes.set(((46 + 8) << 20) + DiskBudget.COMPACTION_FLOOR_BYTES);
       for (int tableIndex = 0; tableIndex < 8; tableIndex++) {
         writeTable(engine, tableIndex, 8, 2000);
       }
@@ -126,7 +128,7 @@ class RocksDbLimitsTest {
 
       diskBytes.set(Long.MAX_VALUE);
       engine.compactionGuard.checkSpace(
-          Long.MAX_VALUE, System.nanoTime() + TimeUnit.HOURS.toNanos(1));
+          DiskBudget.UNLIMITED, System.nanoTime() + TimeUnit.HOURS.toNanos(1));
       while (inputTables.stream().anyMatch(File::exists)) {
         var _ = engine.refreshCachedCursor();
         Thread.sleep(20);
@@ -283,7 +285,7 @@ class RocksDbLimitsTest {
       engine.write(batch -> batch.put(keySpace, createKey(1), new byte[9 << 20]));
       engine.flush();
       engine.rowCollector.runCheck();
-      freeBytes.set(CompactionGuard.MIN_FREE_BYTES - 1);
+      freeBytes.set(DiskBudget.COMPACTION_FLOOR_BYTES - 1);
       waitUntilCompactionsPause(engine);
       engine.write(batch -> batch.delete(keySpace, createKey(0)));
       engine.write(batch -> batch.delete(keySpace, createKey(1)));
@@ -299,22 +301,29 @@ class RocksDbLimitsTest {
 
   @Test
   @Timeout(value = 2, unit = TimeUnit.MINUTES)
-  @ExpectedToFail(
-      value = "No compaction starts below 8 MiB of free space beside the memtables",
-      withExceptions = AssertionError.class)
-  void returnsTheSpaceOfDeletedRowsOnAFullDisk() throws Exception {
-    AtomicLong freeBytes = new AtomicLong(Long.MAX_VALUE);
+  void returnsTheSpaceOfDeletedRowsOnAFullDisk(@TempDir Path loopDirectory) throws Exception {
+    AtomicLong diskBytes = new AtomicLong(Long.MAX_VALUE);
+    File reserve = loopDirectory.resolve(ReserveFile.FILE_NAME).toFile();
     try (RocksDbResources resources = new RocksDbResources(512L << 20);
-        RocksDbEngine engine = RocksDbEngine.openEngine(directory, resources, freeBytes::get)) {
-      writeTable(engine, 0, 1, 7000);
+        RocksDbEngine engine =
+            RocksDbEngine.openEngine(
+                directory,
+                resources,
+                () -> diskBytes.get() - sumFileBytes() - reserve.length(),
+                new ReserveFile(LocalDirectory.openDirectory(loopDirectory)))) {
+      writeTable(engine, 0, 1, 14_000);
       engine.rowCollector.runCheck();
-      freeBytes.set(4 << 20);
+      while (reserve.length() < ReserveFile.SIZE_BYTES) {
+        engine.extendReserveFile();
+      }
+      diskBytes.set(sumFileBytes() + reserve.length() + (4 << 20));
       waitUntilCompactionsPause(engine);
-      deleteRows(engine, 0, 7000);
 
+      // The remaining rows exceed the free space.
+      deleteRows(engine, 2000, 14_000);
       engine.rowCollector.runCheck();
 
-      assertThat(engine.getLiveFileBytes()).isLessThan(1 << 20);
+      assertThat(engine.getLiveFileBytes()).isBetween(5L << 20, 7L << 20);
     }
   }
 
@@ -346,7 +355,7 @@ class RocksDbLimitsTest {
     try (RocksDbResources resources = new RocksDbResources(512L << 20);
         RocksDbEngine engine =
             RocksDbEngine.openEngine(
-                directory, resources, () -> CompactionGuard.MIN_FREE_BYTES + (8 << 20))) {
+                directory, resources, () -> DiskBudget.COMPACTION_FLOOR_BYTES + (8 << 20))) {
       engine.write(batch -> batch.put(KeySpace.ROWS, createKey(0), new byte[16 << 20]));
 
       waitUntilCompactionsPause(engine);
@@ -363,7 +372,8 @@ class RocksDbLimitsTest {
       }
 
       engine.setReclamationUrgent(true);
-      engine.compactionGuard.checkSpace(0, System.nanoTime());
+      engine.compactionGuard.checkSpace(
+          new DiskBudget(new DiskSpace(0, 1L << 30), 1, 0), System.nanoTime());
 
       assertThat(engine.compactionGuard.areCompactionsEnabled()).isFalse();
       writeTable(engine, 0, 1, 1);
