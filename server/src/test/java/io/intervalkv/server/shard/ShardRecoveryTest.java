@@ -138,7 +138,32 @@ class ShardRecoveryTest {
   }
 
   @Test
-  void stoppedLeaderIgnoresLateAnswerToItsResolver() {
+  void delaysResolutionOfBlockingVoteWhileAllClientsAreSlow() {
+    for (int index = 0; index < 300; index++) {
+      AttemptId id = shard.createHomeId();
+      shard.sendPrepare(id, write);
+      shard.advanceMillis(100);
+      shard.sendDecision(id, Aborted.UNSPECIFIED);
+    }
+    shard.sentRequests.clear();
+
+    shard.sendPrepare(shard.createHomeId(), write);
+    shard.readLatest(key);
+    shard.advanceMillis(280);
+    assertThat(shard.eventCounts).doesNotContainKey("resolutions");
+    shard.advanceMillis(40);
+    assertThat(shard.eventCounts).containsEntry("resolutions", 1);
+  }
+
+  @Test
+  void keepsResolvingBlockingVotesEarlyAfterManyDeadClients() {
+    for (int index = 0; index < 100; index++) {
+shard.sentRequests.clear();
+resolvesEarlyWhenVoteBlocksRead();
+    }
+  }
+
+  @Test void stoppedLeaderIgnoresLateAnswerToItsResolver() {
     shard.sendPrepare(shard.createHomeId(), write);
     ScanRange range = new ScanRange(key, new byte[0], null);
     Call scan = shard.sendRequest(new Request.Scan(0, Request.Read.LATEST, range, 1, false, null));

@@ -92,6 +92,11 @@ public abstract class KeyHolder {
     return resolveAtNanos;
   }
 
+  /** Returns when recovery is due or the first wait expires, whichever is earlier. */
+  public final long getNextDeadlineNanos() {
+    return waits == null || waits.isEmpty() ? resolveAtNanos : Math.min(resolveAtNanos, waits.getFirst().deadlineNanos());
+  }
+
   public final boolean isRecoveryDue(long nowNanos) {
     return nowNanos >= resolveAtNanos;
   }

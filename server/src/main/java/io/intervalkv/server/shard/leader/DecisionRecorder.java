@@ -56,7 +56,9 @@ final class DecisionRecorder {
       return;
     }
     long voteAgeMicros = diagnostics.getVoteAgeMicros(attempt);
-    roundTrip.recordUndecidedMicros(voteAgeMicros);
+    if (!isFromResolver) {
+roundTrip.recordUndecidedMicros(voteAgeMicros);
+}
     diagnostics.recordDecision(attempt, decision instanceof Committed, voteAgeMicros);
     ledger.logDecision(attempt, decision, isFromResolver);
     attempt.notifyWaiters(decision);

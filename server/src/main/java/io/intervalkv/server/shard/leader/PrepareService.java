@@ -277,7 +277,7 @@ final class PrepareService {
             reading,
             responder.getMapEpoch(),
             /* isStaged= */ staging != null);
-        recovery.watchVote(attempt, getRequest());
+        recovery.watchVote(attempt, getRequest(), roundTrip.getMeanUndecidedNanos());
         finishValidation();
       }
     }
