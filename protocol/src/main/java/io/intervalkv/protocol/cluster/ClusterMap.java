@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The immutable membership and shard map of one epoch. */
@@ -30,6 +31,9 @@ public final class ClusterMap implements Encodable {
   private final int[] dataShardIds;
   private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
   private final Map<Integer, ShardInfo> shardsById = new HashMap<>();
+
+  /** All lower ids exist. A leader checks each participant of each prepare request. */
+  private final int contiguousShardCount;
 
   /** Creates the map of a cluster from which no node was removed. */
   public ClusterMap(
@@ -85,6 +89,8 @@ public final class ClusterMap implements Encodable {
     if (expectedStart != HashRange.SPACE_SIZE) {
       throw new IllegalArgumentException("shard ranges end at " + expectedStart + ", not at 2^32");
     }
+    this.contiguousShardCount =
+        (int) IntStream.iterate(0, shardsById::containsKey, id -> id + 1).count();
   }
 
   private void indexShard(ShardInfo shard) {
@@ -162,7 +168,7 @@ public final class ClusterMap implements Encodable {
   }
 
   public boolean hasShard(int shardId) {
-    return shardsById.containsKey(shardId);
+    return (shardId >= 0 && shardId < contiguousShardCount) || shardsById.containsKey(shardId);
   }
 
   /** Returns a data shard or the metadata shard. */

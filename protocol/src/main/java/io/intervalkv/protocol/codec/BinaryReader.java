@@ -1,7 +1,6 @@
 package io.intervalkv.protocol.codec;
 
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -153,13 +152,9 @@ public final class BinaryReader {
 
   public <T> List<T> readList(Function<BinaryReader, T> decoder, int maxCount) {
     int count = readCount(maxCount);
-    if (count <= 1) {
-      // Most lists of a request are this short, and these forms need no array.
-      return count == 0 ? List.of() : List.of(decoder.apply(this));
-    }
-    List<T> elements = new ArrayList<>(count);
+    SmallList<T> elements = SmallList.getEmpty();
     for (int index = 0; index < count; index++) {
-      elements.add(decoder.apply(this));
+      elements = elements.appendElement(decoder.apply(this));
     }
     return elements;
   }

@@ -14,6 +14,11 @@ public class CachedRow {
   private static final int NOT_LOADED = Integer.MIN_VALUE;
 
   private final Key key;
+
+  // Copies, which spare the uses of an old row a cache miss on its key.
+  private final int keyHash;
+  final short keyLength;
+
   private long version;
   private int valueLength = NOT_LOADED;
   private byte @Nullable [] value;
@@ -26,10 +31,16 @@ public class CachedRow {
 
   public CachedRow(Key key) {
     this.key = key;
+    this.keyHash = key.hashCode();
+    this.keyLength = (short) key.getEncodedLength();
   }
 
   public final Key getKey() {
     return key;
+  }
+
+  public final int getKeyHash() {
+    return keyHash;
   }
 
   public final boolean isLoaded() {

@@ -64,6 +64,10 @@ public final class RowCache {
   private static final int IDENTITY_LENGTH_OFFSET = VALUE_CAPACITY_OFFSET + Integer.BYTES;
   private static final int IDENTITY_OFFSET = IDENTITY_LENGTH_OFFSET + Integer.BYTES;
   private static final int NO_VALUE = -1;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The hardware prefetches the rest of a longer range. */
+  private static final int MAX_PREFETCHED_BYTES = 8 * CACHE_LINE_BYTES;
 
   private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
@@ -380,52 +384,64 @@ public final class RowCache {
     return position;
   }
 
-  /** Loads the bucket of {@code key} into the CPU cache. See {@link MemoryLoader#consumeValue}. */
+  /** Loads the bucket of {@code key} into the CPU cache, and returns a meaningless sum. */
   public long prefetchBucket(long ownerId, Key key) {
     int bucketStart = getBucketStart(computeHash(ownerId, key));
     return slots[bucketStart] + slots[bucketStart + BUCKET_SLOT_COUNT - 1];
   }
 
-  /** Adds what {@link #loadRow} will probably read after the bucket to {@code loader}. */
-  public void collectHeader(long ownerId, Key key, MemoryLoader loader) {
-    collectProbableBytes(ownerId, key, VERSION_OFFSET, estimateValueOffset(key), loader);
+  /** Like {@link #prefetchBucket}, for what {@link #loadRow} will probably read after that. */
+  public long prefetchHeader(long ownerId, Key key) {
+    return prefetchProbableBytes(ownerId, key, VERSION_OFFSET, 0);
   }
 
   /**
-   * Like {@link #collectHeader}, for the whole entry that a row of {@code valueLength} replaces.
+   * Like {@link #prefetchHeader}, for the whole entry that a row of {@code valueLength} replaces.
    */
-  public void collectReplacedEntry(long ownerId, Key key, int valueLength, MemoryLoader loader) {
-    collectProbableBytes(ownerId, key, 0, estimateValueOffset(key) + valueLength, loader);
+  public long prefetchReplacedEntry(long ownerId, Key key, int valueLength) {
+    return prefetchProbableBytes(ownerId, key, 0, valueLength);
   }
 
-  private void collectProbableBytes(
-      long ownerId, Key key, int startOffset, int endOffset, MemoryLoader loader) {
+  private long prefetchProbableBytes(long ownerId, Key key, int startOffset, int valueLength) {
     long hash = computeHash(ownerId, key);
     int bucketStart = getBucketStart(hash);
     for (int slot = bucketStart; slot < bucketStart + BUCKET_SLOT_COUNT; slot++) {
       if (isCandidate(slot, hash)) {
-        collectBytes(getPosition(slot) + startOffset, endOffset - startOffset, loader);
-        return;
+        return prefetchBytes(getPosition(slot), startOffset, key.getEncodedLength() + valueLength);
       }
     }
+    return 0;
   }
 
-  /** Adds the entry of {@code row}, with its value, to {@code loader}. */
-  public void collectEntry(CachedRow row, boolean includesOlderVersions, MemoryLoader loader) {
-    if (hasEntry(row)) {
-      int startOffset = includesOlderVersions ? 0 : VERSION_OFFSET;
-      int endOffset = estimateValueOffset(row.getKey()) + row.getValueLength();
-      collectBytes(row.entryPosition + startOffset, endOffset - startOffset, loader);
-    }
+  /** Like {@link #prefetchBucket}, for the value of {@code row}. */
+  public long prefetchValue(CachedRow row) {
+    return hasEntry(row) ? prefetchEntry(row, VERSION_OFFSET) : 0;
   }
 
-  private static int estimateValueOffset(Key key) {
-    return IDENTITY_OFFSET + 1 + key.getEncodedLength();
+  /** Like {@link #prefetchBucket}, for what {@link #storeSuccessor} uses. */
+  public long prefetchReplacement(long ownerId, CachedRow row) {
+    return hasEntry(row) ? prefetchEntry(row, 0) : prefetchBucket(ownerId, row.getKey());
   }
 
-  private void collectBytes(long position, int length, MemoryLoader loader) {
+  private long prefetchEntry(CachedRow row, int startOffset) {
+    return prefetchBytes(row.entryPosition, startOffset, row.keyLength + row.getValueLength());
+  }
+
+  /** {@code variableBytes} are those of the key and the value. Most owner ids take one byte. */
+  private long prefetchBytes(long position, int startOffset, int variableBytes) {
     int offset = getOffset(position);
-    loader.addBytes(getSlab(position), offset, Math.min(length, slabBytes - offset));
+    int endOffset = Math.min(slabBytes, offset + IDENTITY_OFFSET + 1 + variableBytes);
+    return prefetchRange(getSlab(position), offset + startOffset, endOffset);
+  }
+
+  /** Like {@link #prefetchBucket}, for a range of {@code bytes} that excludes {@code endOffset}. */
+  public static long prefetchRange(byte[] bytes, int startOffset, int endOffset) {
+    int lastOffset = Math.min(endOffset, startOffset + MAX_PREFETCHED_BYTES) - 1;
+    long sum = lastOffset < startOffset ? 0 : bytes[lastOffset];
+    for (int offset = startOffset; offset < lastOffset; offset += CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    return sum;
   }
 
   /** Makes the key the current identity, and returns the index of its slot, or -1. */

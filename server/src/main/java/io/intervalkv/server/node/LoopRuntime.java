@@ -34,6 +34,7 @@ import io.intervalkv.server.request.RequestDispatcher;
 import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.leader.DataShard;
+import io.intervalkv.server.shard.leader.Prefetcher;
 import io.intervalkv.server.statemachine.StateMachine;
 import io.intervalkv.server.time.ClockSampler;
 import io.intervalkv.server.time.TimeReading;
@@ -72,6 +73,7 @@ final class LoopRuntime
   private final Map<String, long[]> counters = new HashMap<>();
 
   private final RowCache rowCache;
+  private final Prefetcher prefetcher = new Prefetcher();
   private final IntentBudget intentBudget;
   private final ParticipantMonitor participantMonitor;
   private final LoopDiagnostics diagnostics;
@@ -343,7 +345,7 @@ final class LoopRuntime
 
   @Override
   public boolean requestClusterTime() {
-    return node.clock.requestTime();
+    return clockSampler.requestTime();
   }
 
   @Override
@@ -429,7 +431,7 @@ final class LoopRuntime
             node::offerMap,
             node.clock,
             node.hostReports)
-        : new DataShard(this, tuning.shard(), shard, state, image);
+        : new DataShard(this, prefetcher, tuning.shard(), shard, state, image);
   }
 
   @Override

@@ -18,7 +18,6 @@ import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.diagnostics.Stage;
 import io.intervalkv.transport.diagnostics.Trace;
 import java.util.LinkedHashMap;
-import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +39,6 @@ final class ClientConnection implements ConnectionListener {
   private final RequestDispatcher dispatcher;
   private final Connection connection;
   private final long connectionId;
-  private final ReplyEncoder replyEncoder = new ReplyEncoder();
 
   /** The traces that wait for their requests, by request id; null if there are none. */
   private @Nullable SequencedMap<Long, Trace> traces;
@@ -187,7 +185,7 @@ final class ClientConnection implements ConnectionListener {
       closeUnreadConnection();
       return;
     }
-    replyEncoder.sendFrame(requestId, reply);
+    connection.send(new ReplyEncoder(requestId, reply));
     dispatcher.transfers.replyBacklog.addReply(this, previousBytes, connection.getQueuedBytes());
   }
 
@@ -206,16 +204,14 @@ final class ClientConnection implements ConnectionListener {
     }
   }
 
-  /** Replaces a new {@link ReplyFrame} for each reply. */
+  /** Writes a {@link ReplyFrame}, whose reply need not exist as an object. */
   private final class ReplyEncoder implements Encodable {
-    private long requestId;
-    private @Nullable Encodable reply;
+    private final long requestId;
+    private final Encodable reply;
 
-    void sendFrame(long newRequestId, Encodable newReply) {
-      requestId = newRequestId;
-      reply = newReply;
-      connection.send(this);
-      reply = null;
+    ReplyEncoder(long requestId, Encodable reply) {
+      this.requestId = requestId;
+      this.reply = reply;
     }
 
     @Override
@@ -228,7 +224,7 @@ final class ClientConnection implements ConnectionListener {
           dispatcher.getLastNodeId(),
           dispatcher.admission.getThreshold(),
           dispatcher.transfers.prepares.getWaitingCount() > 0);
-      Objects.requireNonNull(reply).encode(writer);
+      reply.encode(writer);
     }
   }
 }

@@ -16,7 +16,9 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
   /** What the request adds to the unanswered bytes of its loop. */
   final int countedBytes;
 
-  /** A copy, which spares the reply a cache miss on the frame's request. */
+  // Copies, which spare the reply a cache miss on the frame and its request.
+  private final long requestId;
+  private final long restoreRunId;
   private final boolean hasReply;
 
   private final ClientConnection connection;
@@ -35,6 +37,8 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     this.frame = frame;
     this.frameBytes = frameBytes;
     this.countedBytes = countedBytes;
+    this.requestId = frame.requestId();
+    this.restoreRunId = frame.restoreRunId();
     this.hasReply = frame.request().hasReply();
     this.connection = connection;
   }
@@ -108,7 +112,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     markAnswered();
     removeFromList();
     if (hasReply()) {
-      connection.completeRequest(this, frame.requestId(), reply);
+      connection.completeRequest(this, requestId, reply);
     }
   }
 
@@ -124,7 +128,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
 
   @Override
   public long getRestoreRunId() {
-    return frame.restoreRunId();
+    return restoreRunId;
   }
 
   @Override

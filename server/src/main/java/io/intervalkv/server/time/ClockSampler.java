@@ -16,6 +16,7 @@ public final class ClockSampler {
   private long eventNanos;
   private @Nullable TimeReading reading;
   private long serverMicros = UNKNOWN;
+  private boolean isUsable;
 
   public ClockSampler(EventLoop loop, ClusterClock clock) {
     this.loop = loop;
@@ -29,6 +30,13 @@ public final class ClockSampler {
       reading = clock.readTime();
     }
     return reading;
+  }
+
+  /** See {@link ClusterClock#requestTime}. */
+  public boolean requestTime() {
+    discardSamplesIfOld();
+    isUsable = isUsable || clock.requestTime();
+    return isUsable;
   }
 
   /** Returns the lower bound if the clock is usable, and otherwise the negated wall clock. */
@@ -56,6 +64,7 @@ public final class ClockSampler {
   }
 
   private void discardSamples() {
+    isUsable = false;
     reading = null;
     serverMicros = UNKNOWN;
   }

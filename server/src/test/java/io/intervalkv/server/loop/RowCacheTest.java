@@ -25,7 +25,7 @@ class RowCacheTest {
     RowCache cache = new RowCache(budgetBytes);
     long[] ownerIds = {cache.createOwnerId(), cache.createOwnerId()};
     Map<List<Object>, List<StoredRow>> histories = new HashMap<>();
-    MemoryLoader loader = new MemoryLoader();
+
     int hitCount = 0;
     for (int version = 1; version <= 50_000; version++) {
       long ownerId = ownerIds[random.nextInt(2)];
@@ -37,9 +37,10 @@ class RowCacheTest {
       StoredRow expected = history.getLast();
       CachedRow actual = new CachedRow(key);
       cache.prefetchBucket(ownerId, key);
-      cache.collectHeader(ownerId, key, loader);
+      cache.prefetchHeader(ownerId, key);
       cache.loadRow(ownerId, actual);
-      cache.collectEntry(actual, true, loader);
+      cache.prefetchValue(actual);
+      cache.prefetchReplacement(ownerId, actual);
       if (actual.isLoaded()) {
         hitCount++;
         assertThat(cache.retainValue(actual))

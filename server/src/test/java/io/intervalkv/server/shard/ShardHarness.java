@@ -36,6 +36,7 @@ import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.shard.leader.DataShard;
+import io.intervalkv.server.shard.leader.Prefetcher;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.storage.memory.MemoryEngine;
@@ -204,7 +205,9 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
             loop, engine, new StateExecutors(this, this, this), StateStoreSettings.DEFAULT);
     RecoveredReplica replica = store.openReplica(1, map.getShard(1).range());
     state = replica.state();
-    stateMachine = new DataShard(this, settings, map.getShard(1), state, replica.memoryImage());
+    stateMachine =
+        new DataShard(
+            this, new Prefetcher(), settings, map.getShard(1), state, replica.memoryImage());
     startLeading();
   }
 

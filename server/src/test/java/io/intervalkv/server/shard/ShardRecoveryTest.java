@@ -158,12 +158,13 @@ class ShardRecoveryTest {
   @Test
   void keepsResolvingBlockingVotesEarlyAfterManyDeadClients() {
     for (int index = 0; index < 100; index++) {
-shard.sentRequests.clear();
-resolvesEarlyWhenVoteBlocksRead();
+      shard.sentRequests.clear();
+      resolvesEarlyWhenVoteBlocksRead();
     }
   }
 
-  @Test void stoppedLeaderIgnoresLateAnswerToItsResolver() {
+  @Test
+  void stoppedLeaderIgnoresLateAnswerToItsResolver() {
     shard.sendPrepare(shard.createHomeId(), write);
     ScanRange range = new ScanRange(key, new byte[0], null);
     Call scan = shard.sendRequest(new Request.Scan(0, Request.Read.LATEST, range, 1, false, null));

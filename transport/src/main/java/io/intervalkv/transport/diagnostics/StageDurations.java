@@ -26,7 +26,12 @@ public final class StageDurations implements Encodable {
 
   /** Returns whether each duration is between the inclusive bounds. */
   public boolean isWithinRange(long minNanos, long maxNanos) {
-    return Arrays.stream(stageNanos).allMatch(nanos -> nanos >= minNanos && nanos <= maxNanos);
+    for (long nanos : stageNanos) {
+      if (nanos < minNanos || nanos > maxNanos) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void addNanos(Stage stage, long nanos) {

@@ -39,12 +39,29 @@ public final class AttemptTable {
     void handleForgotten();
   }
 
+  private static final class AttemptMap extends BucketMap<AttemptId, ShardAttempt> {
+    @Override
+    protected AttemptId getKey(ShardAttempt attempt) {
+      return attempt.getId();
+    }
+
+    @Override
+    protected boolean hasKey(ShardAttempt attempt, AttemptId id) {
+      return id.equals(attempt.getId());
+    }
+
+    @Override
+    protected int getHash(ShardAttempt attempt) {
+      return computeHash(attempt.getId());
+    }
+  }
+
   private final LoopContext loopContext;
   private final ShardState store;
   private final ShardStateMachine stateMachine;
   private final CommandLog log;
   private final VersionBounds bounds;
-  private final BucketMap<AttemptId, ShardAttempt> undecidedAttempts = new BucketMap<>();
+  private final AttemptMap undecidedAttempts = new AttemptMap();
 
   /** Once this entry is written, the store has the outcome of every decided attempt. */
   private CommandLog.Batch lastDecisionBatch;
@@ -64,6 +81,9 @@ public final class AttemptTable {
   private long[] storedCreationMicros = new long[2];
 
   private final int slotCount;
+
+  /** The maximum of {@link #storedCreationMicros}. Most new ids are above it, and need no slot. */
+  private long maxStoredCreationMicros;
 
   /**
    * Covers the stored ids that no slot covers: those of earlier terms, and those from the future.
@@ -87,8 +107,12 @@ public final class AttemptTable {
     this.lastDecisionBatch = log.getInheritedBatch();
   }
 
+  private static int computeHash(AttemptId id) {
+    return Long.hashCode(id.nonce());
+  }
+
   private int getSlot(AttemptId id) {
-    return 2 * Math.floorMod(Long.hashCode(id.nonce()), storedCreationMicros.length / 2);
+    return 2 * Math.floorMod(computeHash(id), storedCreationMicros.length / 2);
   }
 
   /** Returns a copy of the selected attempts among those that are validating or voted. */
@@ -125,31 +149,29 @@ public final class AttemptTable {
   }
 
   public @Nullable ShardAttempt getUndecidedAttempt(AttemptId id) {
-    return undecidedAttempts.getValue(id);
+    return undecidedAttempts.getValue(computeHash(id), id);
   }
 
-  /** Loads the table slots of {@code id} into the CPU cache. */
-  public long prefetchSlots(AttemptId id) {
-    return storedCreationMicros[getSlot(id)] + undecidedAttempts.prefetchBucket(id.hashCode());
+  /** Loads the slot that records the decision of {@code attempt} into the CPU cache. */
+  public long prefetchSlot(ShardAttempt attempt) {
+    return storedCreationMicros[getSlot(attempt.getId())];
   }
 
-  /**
-   * Adds the attempt that probably has {@code id} to {@code attempts}, without dereferencing it.
-   */
-  public void collectProbableAttempt(AttemptId id, List<ShardAttempt> attempts) {
-    undecidedAttempts.collectProbableValue(id.hashCode(), attempts);
+  /** Returns the attempt that probably has {@code id}, without a cache miss. */
+  public @Nullable ShardAttempt findProbableAttempt(AttemptId id) {
+    return undecidedAttempts.findProbableValue(computeHash(id));
   }
 
   /** Adds the record of an id for which {@link #findAttempt} has just found none. */
   public ShardAttempt addAttempt(AttemptId id, long startMicros, TransactionTag tag) {
     ShardAttempt attempt = new ShardAttempt(id, startMicros, tag);
-    undecidedAttempts.addEntry(id, attempt);
+    undecidedAttempts.addValue(attempt);
     return attempt;
   }
 
   void markDecided(ShardAttempt attempt, Decision decision, CommandLog.Batch batch) {
     attempt.setDecided(decision, batch);
-    undecidedAttempts.removeEntry(attempt.getId());
+    undecidedAttempts.removeValue(attempt);
     if (decisionCount == 0) {
       storedCreationMicros = new long[2 * slotCount];
     }
@@ -164,6 +186,7 @@ public final class AttemptTable {
         && bounds.isFutureTime(id.creationMicros())) {
       otherCreationTimes.addTime(id.creationMicros());
     } else {
+      maxStoredCreationMicros = Math.max(maxStoredCreationMicros, id.creationMicros());
       int slot = getSlot(id);
       long highestMicros = storedCreationMicros[slot];
       storedCreationMicros[slot] = Math.max(highestMicros, id.creationMicros());
@@ -173,15 +196,19 @@ public final class AttemptTable {
   }
 
   private boolean isPossiblyStored(AttemptId id) {
+    return (id.creationMicros() <= maxStoredCreationMicros && isCoveredBySlot(id))
+        || otherCreationTimes.containsTime(id.creationMicros());
+  }
+
+  private boolean isCoveredBySlot(AttemptId id) {
     int slot = getSlot(id);
     return id.creationMicros() == storedCreationMicros[slot]
-        || id.creationMicros() <= storedCreationMicros[slot + 1]
-        || otherCreationTimes.containsTime(id.creationMicros());
+        || id.creationMicros() <= storedCreationMicros[slot + 1];
   }
 
   /** Calls {@code handler}, at once unless the store has to be read. */
   public void findAttempt(AttemptId id, LookupHandler handler) {
-    if (!isPossiblyStored(id) || undecidedAttempts.getValue(id) != null) {
+    if (!isPossiblyStored(id) || getUndecidedAttempt(id) != null) {
       reportResult(id, ShardState.NO_OUTCOME, handler);
       return;
     }
@@ -214,7 +241,7 @@ public final class AttemptTable {
   }
 
   private void reportResult(AttemptId id, long storedOutcome, LookupHandler handler) {
-    ShardAttempt attempt = undecidedAttempts.getValue(id);
+    ShardAttempt attempt = getUndecidedAttempt(id);
     if (attempt == null && storedOutcome != ShardState.NO_OUTCOME) {
       attempt = new ShardAttempt(id, id.creationMicros(), TransactionTag.NONE);
       attempt.setDecided(

@@ -10,117 +10,157 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map for the few hundred entries that a leader has in flight. It allocates nothing per entry,
- * and its arrays stay small enough for the CPU cache, also after a bulk load. A lookup compares the
- * one-byte tags of a bucket in one step, and dereferences only a key whose tag matches.
+ * A map for the values that a leader has in flight, each of which contains its key. It allocates
+ * nothing per entry, and its arrays follow the number of entries, so that they stay in the CPU
+ * cache. A lookup compares the one-byte tags of a bucket in one step, and dereferences only a value
+ * whose tag matches. A removal dereferences none.
  *
  * <p>The entries that a full bucket cannot take go to a {@link LinkedHashMap}, so any number of
  * entries or collisions costs about as much as it does there.
  */
-public final class BucketMap<K, V> {
-  private static final int BUCKET_COUNT_BITS = 8;
+public abstract class BucketMap<K, V> {
+  private static final int MIN_BUCKET_COUNT = 4;
+
+  /** Bounds the time of a resize. */
+  private static final int MAX_BUCKET_COUNT = 1024;
+
+  /** With more entries per bucket on average, over 2% of the buckets would overflow. */
+  private static final int MAX_MEAN_ENTRY_COUNT = 4;
+
+  /** The arrays shrink only if the size has stayed low for this many removals per bucket. */
+  private static final int SHRINK_REMOVAL_COUNT = 64;
+
   private static final int BUCKET_SLOT_COUNT = Long.BYTES;
   private static final int EMPTY_TAG = 0;
   private static final int MAX_TAG = 0xFF;
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
-  private static final int BUCKET_COUNT = 1 << BUCKET_COUNT_BITS;
+  /** For each bucket, one byte per slot. The length is a power of two. */
+  private long[] tags = new long[MIN_BUCKET_COUNT];
 
-  // All maps read these arrays until their first entry, so that an unused map allocates none.
-  private static final long[] EMPTY_TAGS = new long[BUCKET_COUNT];
-  private static final int[] EMPTY_COUNTS = new int[BUCKET_COUNT];
-  private static final @Nullable Object[] EMPTY_ENTRIES =
-      new Object[2 * BUCKET_SLOT_COUNT * BUCKET_COUNT];
-
-  /** For each bucket, one byte per slot. */
-  private long[] tags = EMPTY_TAGS;
-
-  private int[] overflowCounts = EMPTY_COUNTS;
-
-  /** The key and then the value of each slot. */
-  private @Nullable Object[] entries = EMPTY_ENTRIES;
-
+  private @Nullable Object[] values = new Object[MIN_BUCKET_COUNT * BUCKET_SLOT_COUNT];
   private final Map<K, V> overflow = new LinkedHashMap<>();
   private int size;
 
-  /** Spares a lookup the cache misses on the overflow structures, which are usually empty. */
+  /** Spares a lookup the cache miss on {@link #overflow}, which is usually empty. */
   private int overflowSize;
 
-  public boolean isEmpty() {
+  // Both count from the last check for shrinking.
+  private int removalCount;
+  private int maxSize;
+
+  protected abstract K getKey(V value);
+
+  /** Returns whether {@code value} has {@code key}. */
+  protected abstract boolean hasKey(V value, K key);
+
+  /** Returns the hash of the key of {@code value}, as the callers of the lookups compute it. */
+  protected abstract int getHash(V value);
+
+  public final boolean isEmpty() {
     return size == 0;
   }
 
-  public @Nullable V getValue(K key) {
-    int hash = mixHash(key.hashCode());
-    int slot = findSlot(hash, key);
-    if (slot >= 0) {
-      return getSlotValue(slot);
+  /** Returns the value of {@code key}, whose hash is {@code hash}, or null. */
+  public final @Nullable V getValue(int hash, K key) {
+    int bucket = getBucket(hash);
+    for (long matches = matchTag(bucket, getTag(hash)); matches != 0; matches &= matches - 1) {
+      V value = getSlotValue(getFirstSlot(bucket, matches));
+      if (hasKey(value, key)) {
+        return value;
+      }
     }
-    return overflowSize == 0 || overflowCounts[getBucket(hash)] == 0 ? null : overflow.get(key);
+    return overflowSize == 0 ? null : overflow.get(key);
   }
 
-  /** Loads the bucket of a key with {@code hashCode} into the CPU cache. */
-  public long prefetchBucket(int hashCode) {
-    int bucket = getBucket(mixHash(hashCode));
-    int firstIndex = 2 * BUCKET_SLOT_COUNT * bucket;
-    return tags[bucket] + (equals(entries[firstIndex]) ? 1 : 0);
+  /** Returns the value that a key with {@code hash} probably has, without dereferencing it. */
+  public final @Nullable V findProbableValue(int hash) {
+    int bucket = getBucket(hash);
+    long matches = matchTag(bucket, getTag(hash));
+    return matches == 0 ? null : getSlotValue(getFirstSlot(bucket, matches));
   }
 
-  /**
-   * Adds the value that a key with {@code hashCode} probably has to {@code values}, and returns
-   * whether there is one. Dereferences neither the key nor the value.
-   */
-  boolean collectProbableValue(int hashCode, List<V> values) {
-    int hash = mixHash(hashCode);
-    long matches = matchTag(getBucket(hash), getTag(hash));
-    return matches != 0 && values.add(getSlotValue(getFirstSlot(getBucket(hash), matches)));
+  /** Adds {@code value}, whose key must have no entry. */
+  public final void addValue(V value) {
+    int hash = getHash(value);
+    if (getValue(hash, getKey(value)) != null) {
+      throw new InvariantViolationError("second entry for " + getKey(value));
+    }
+    if (size >= MAX_MEAN_ENTRY_COUNT * tags.length && tags.length < MAX_BUCKET_COUNT) {
+      resizeArrays(2 * tags.length);
+    }
+    maxSize = Math.max(maxSize, ++size);
+    insertValue(hash, value);
   }
 
-  /** Adds an entry for {@code key}, which must have none. */
-  @SuppressWarnings("ReferenceEquality") // Only the shared array must not be written.
-  public void addEntry(K key, V value) {
-    if (getValue(key) != null) {
-      throw new InvariantViolationError("second entry for " + key);
-    }
-    if (tags == EMPTY_TAGS) {
-      tags = EMPTY_TAGS.clone();
-      overflowCounts = EMPTY_COUNTS.clone();
-      entries = new Object[EMPTY_ENTRIES.length];
-    }
-    size++;
-    int hash = mixHash(key.hashCode());
+  private void insertValue(int hash, V value) {
     int bucket = getBucket(hash);
     long matches = matchTag(bucket, EMPTY_TAG);
     if (matches != 0) {
-      setSlot(getFirstSlot(bucket, matches), getTag(hash), key, value);
+      setSlot(getFirstSlot(bucket, matches), getTag(hash), value);
     } else {
       overflowSize++;
-      overflowCounts[bucket]++;
-      overflow.put(key, value);
+      overflow.put(getKey(value), value);
     }
   }
 
-  /** Removes the entry of {@code key}, which must have one. */
-  public void removeEntry(K key) {
-    int hash = mixHash(key.hashCode());
-    int slot = findSlot(hash, key);
+  /** Removes {@code value}, which must be in this map. */
+  public final void removeValue(V value) {
+    int slot = findSlot(value);
     if (slot >= 0) {
-      setSlot(slot, EMPTY_TAG, null, null);
-    } else if (overflow.remove(key) != null) {
+      setSlot(slot, EMPTY_TAG, null);
+    } else if (overflow.remove(getKey(value), value)) {
       overflowSize--;
-      overflowCounts[getBucket(hash)]--;
     } else {
-      throw new InvariantViolationError("no entry for " + key);
+      throw new InvariantViolationError("no entry for " + getKey(value));
     }
     size--;
+    if (++removalCount >= SHRINK_REMOVAL_COUNT * tags.length) {
+      shrinkArrays();
+    }
+  }
+
+  /** Returns -1 if the bucket of {@code value} does not have it. */
+  @SuppressWarnings("ReferenceEquality") // Another comparison would dereference the values.
+  private int findSlot(V value) {
+    int hash = getHash(value);
+    int bucket = getBucket(hash);
+    for (long matches = matchTag(bucket, getTag(hash)); matches != 0; matches &= matches - 1) {
+      int slot = getFirstSlot(bucket, matches);
+      if (values[slot] == value) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
+  private void shrinkArrays() {
+    int bucketCount = tags.length;
+    while (bucketCount > MIN_BUCKET_COUNT && maxSize < MAX_MEAN_ENTRY_COUNT * bucketCount / 2) {
+      bucketCount /= 2;
+    }
+    if (bucketCount < tags.length) {
+      resizeArrays(bucketCount);
+    }
+    removalCount = 0;
+    maxSize = size;
+  }
+
+  private void resizeArrays(int bucketCount) {
+    List<V> allValues = listValues(_ -> true);
+    tags = new long[bucketCount];
+    values = new Object[bucketCount * BUCKET_SLOT_COUNT];
+    overflow.clear();
+    overflowSize = 0;
+    allValues.forEach(value -> insertValue(getHash(value), value));
   }
 
   /** Returns a copy of the selected values, in a deterministic order. */
-  public List<V> listValues(Predicate<? super V> isSelected) {
-    List<V> values = new ArrayList<>();
+  public final List<V> listValues(Predicate<? super V> isSelected) {
+    List<V> selectedValues = new ArrayList<>();
     if (isEmpty()) {
-      return values;
+      return selectedValues;
     }
     for (int bucket = 0; bucket < tags.length; bucket++) {
       for (long matches = matchTag(bucket, EMPTY_TAG) ^ HIGH_BITS;
@@ -128,24 +168,12 @@ public final class BucketMap<K, V> {
           matches &= matches - 1) {
         V value = getSlotValue(getFirstSlot(bucket, matches));
         if (isSelected.test(value)) {
-          values.add(value);
+          selectedValues.add(value);
         }
       }
     }
-    overflow.values().stream().filter(isSelected).forEach(values::add);
-    return values;
-  }
-
-  /** Returns -1 if the bucket does not have {@code key}. */
-  private int findSlot(int hash, K key) {
-    int bucket = getBucket(hash);
-    for (long matches = matchTag(bucket, getTag(hash)); matches != 0; matches &= matches - 1) {
-      int slot = getFirstSlot(bucket, matches);
-      if (Objects.equals(key, entries[2 * slot])) {
-        return slot;
-      }
-    }
-    return -1;
+    overflow.values().stream().filter(isSelected).forEach(selectedValues::add);
+    return selectedValues;
   }
 
   /** Returns the high bit of each byte of the bucket that equals {@code tag}. */
@@ -160,28 +188,26 @@ public final class BucketMap<K, V> {
 
   @SuppressWarnings("unchecked") // Only setSlot writes the array.
   private V getSlotValue(int slot) {
-    return (V) Objects.requireNonNull(entries[2 * slot + 1]);
+    return (V) Objects.requireNonNull(values[slot]);
   }
 
-  private void setSlot(int slot, int tag, @Nullable K key, @Nullable V value) {
+  private void setSlot(int slot, int tag, @Nullable V value) {
     int bucket = slot / BUCKET_SLOT_COUNT;
     int shift = slot % BUCKET_SLOT_COUNT * Byte.SIZE;
     tags[bucket] = (tags[bucket] & ~((long) MAX_TAG << shift)) | ((long) tag << shift);
-    entries[2 * slot] = key;
-    entries[2 * slot + 1] = value;
+    values[slot] = value;
   }
 
-  /** Returns a Fibonacci hash, whose high bits depend on all bits of {@code hashCode}. */
-  private static int mixHash(int hashCode) {
-    return hashCode * 0x9E3779B9;
+  /** Returns a Fibonacci hash, whose high bits depend on all bits of {@code hash}. */
+  private static long mixHash(int hash) {
+    return hash * 0x9E3779B97F4A7C15L;
   }
 
-  private static int getBucket(int hash) {
-    return hash >>> (Integer.SIZE - BUCKET_COUNT_BITS);
+  private int getBucket(int hash) {
+    return (int) (mixHash(hash) >>> Integer.SIZE) & (tags.length - 1);
   }
 
   private static int getTag(int hash) {
-    return Math.max(
-        EMPTY_TAG + 1, (hash >>> (Integer.SIZE - BUCKET_COUNT_BITS - Byte.SIZE)) & MAX_TAG);
+    return Math.max(EMPTY_TAG + 1, (int) (mixHash(hash) >>> (Long.SIZE - Byte.SIZE)));
   }
 }

@@ -94,7 +94,9 @@ public abstract class KeyHolder {
 
   /** Returns when recovery is due or the first wait expires, whichever is earlier. */
   public final long getNextDeadlineNanos() {
-    return waits == null || waits.isEmpty() ? resolveAtNanos : Math.min(resolveAtNanos, waits.getFirst().deadlineNanos());
+    return waits == null || waits.isEmpty()
+        ? resolveAtNanos
+        : Math.min(resolveAtNanos, waits.getFirst().deadlineNanos());
   }
 
   public final boolean isRecoveryDue(long nowNanos) {

@@ -6,8 +6,8 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.loop.CachedRow;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,10 @@ public final class KeyState extends CachedRow {
   private CommandLog.@Nullable Batch installingBatch;
   private @Nullable KeyHolder writer;
 
-  /** Null if empty, and possibly immutable with one element. */
+  /** What {@link #writer} installs if it commits; null for a delete. */
+  private byte @Nullable [] writtenValue;
+
+  /** Null if empty. */
   private @Nullable List<KeyHolder> readers;
 
   private @Nullable CounterEscrow escrow;
@@ -62,9 +65,9 @@ public final class KeyState extends CachedRow {
     installingBatch = batch;
   }
 
-  /** Loads each cache line of this object, and its key, into the CPU cache. */
+  /** Loads each cache line of this object into the CPU cache. */
   public long prefetchFields() {
-    return getKey().hashCode() + readVersion + (queue == null ? 0 : 1);
+    return getKeyHash() + readVersion + (intentLease == null ? 0 : 1);
   }
 
   /** Returns the entry that installed the latest row, or null if the row was loaded. */
@@ -74,6 +77,10 @@ public final class KeyState extends CachedRow {
 
   public @Nullable KeyHolder getWriter() {
     return writer;
+  }
+
+  byte @Nullable [] getWrittenValue() {
+    return writtenValue;
   }
 
   /** Returns null unless the key has an undecided add. */
@@ -202,12 +209,16 @@ public final class KeyState extends CachedRow {
     if (escrow != null) {
       escrow.getAdders().forEach(adder -> checkOrder(reader, adder));
     }
-    readers = readers == null ? List.of(reader) : SmallLists.appendElement(readers, reader);
+    if (readers == null) {
+      readers = new ArrayList<>(1);
+    }
+    readers.add(reader);
   }
 
-  void addWriter(KeyHolder newWriter) {
+  void addWriter(KeyHolder newWriter, byte @Nullable [] value) {
     checkModifier(newWriter, AccessMode.WRITE);
     writer = newWriter;
+    writtenValue = value;
   }
 
   void addAdder(KeyHolder adder, CounterAdd add) {
@@ -237,17 +248,18 @@ public final class KeyState extends CachedRow {
   void removeHolder(KeyHolder holder) {
     if (holder.equals(writer)) {
       writer = null;
+      writtenValue = null;
     } else if (!removeReader(holder) && (escrow == null || !escrow.removeUndecided(holder))) {
       throw new InvariantViolationError(holder + " does not hold key " + getKey());
     }
   }
 
   private boolean removeReader(KeyHolder holder) {
-    if (readers == null || readers.size() > 1) {
-      return readers != null && readers.remove(holder);
+    if (readers == null || !readers.remove(holder)) {
+      return false;
     }
-    readers = holder.equals(readers.get(0)) ? null : readers;
-    return readers == null;
+    readers = readers.isEmpty() ? null : readers;
+    return true;
   }
 
   /** Must follow the settlement of all committed adds that no undecided add can precede. */

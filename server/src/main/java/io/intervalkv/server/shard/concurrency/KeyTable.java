@@ -3,7 +3,6 @@ package io.intervalkv.server.shard.concurrency;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
-import io.intervalkv.server.loop.MemoryLoader;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.storage.state.RowQuery;
 import io.intervalkv.storage.state.ShardState;
@@ -27,11 +26,32 @@ public final class KeyTable {
    */
   private record UnwrittenRows(CommandLog.Batch batch, List<KeyState> states) {}
 
+  private static final class StateMap extends BucketMap<Key, KeyState> {
+    @Override
+    protected Key getKey(KeyState state) {
+      return state.getKey();
+    }
+
+    @Override
+    protected boolean hasKey(KeyState state, Key key) {
+      return key.equals(state.getKey());
+    }
+
+    @Override
+    protected int getHash(KeyState state) {
+      return state.getKeyHash();
+    }
+
+    @Nullable KeyState findState(Key key) {
+      return getValue(key.hashCode(), key);
+    }
+  }
+
   private final ShardState store;
   private final RowCache cache;
   private final int maxCachedValueBytes;
   private long cacheOwnerId;
-  private final BucketMap<Key, KeyState> states = new BucketMap<>();
+  private final StateMap states = new StateMap();
   private final Deque<UnwrittenRows> unwrittenRows = new ArrayDeque<>();
   private final ReadVersionTable readVersions;
 
@@ -62,7 +82,7 @@ public final class KeyTable {
   /** Returns for each slot a version that covers all promises, also those to intent owners. */
   public long[] copyReadVersions() {
     for (KeyState state : states.listValues(_ -> true)) {
-      readVersions.raiseVersion(state.getKey().hashCode(), state.getReadVersion());
+      readVersions.raiseVersion(state.getKeyHash(), state.getReadVersion());
     }
     return readVersions.copySlots();
   }
@@ -75,7 +95,7 @@ public final class KeyTable {
   /** Returns a version that covers the promises which bind the owner of {@code claimedKeys}. */
   public long computeForeignReadVersion(List<Key> claimedKeys) {
     return claimedKeys.stream()
-        .mapToLong(key -> Objects.requireNonNull(states.getValue(key)).getForeignReadVersion())
+        .mapToLong(key -> Objects.requireNonNull(states.findState(key)).getForeignReadVersion())
         .max()
         .orElse(0);
   }
@@ -86,7 +106,7 @@ public final class KeyTable {
    */
   public void inheritForeignReadVersion(List<Key> claimedKeys, long ownerId, long version) {
     for (Key key : claimedKeys) {
-      KeyState state = states.getValue(key);
+      KeyState state = states.findState(key);
       IntentLease lease = state == null ? null : state.getIntentLease();
       if (state != null && lease != null && lease.getOwnerId() == ownerId) {
         state.inheritForeignReadVersion(version);
@@ -111,14 +131,14 @@ public final class KeyTable {
 
   /** Returns the state of {@code key}, possibly not loaded. It stays until {@link #unpinState}. */
   public KeyState pinState(Key key) {
-    KeyState state = states.getValue(key);
+    KeyState state = states.findState(key);
     if (state == null) {
       state = new KeyState(key, readVersions.getVersion(key.hashCode()));
       cache.loadRow(cacheOwnerId, state);
       if (!state.isLoaded() && !store.mayContainKey(key)) {
         state.loadFromStore(StoredRow.NONE);
       }
-      states.addEntry(key, state);
+      states.addValue(state);
     }
     state.addPin();
     return state;
@@ -140,8 +160,8 @@ public final class KeyTable {
       cache.evictValue(cacheOwnerId, state);
       return;
     }
-    states.removeEntry(state.getKey());
-    readVersions.raiseVersion(state.getKey().hashCode(), state.getReadVersion());
+    states.removeValue(state);
+    readVersions.raiseVersion(state.getKeyHash(), state.getReadVersion());
     if (state.needsCaching()) {
       cache.storeRow(cacheOwnerId, state);
     }
@@ -150,7 +170,7 @@ public final class KeyTable {
   private void unpinStates(List<KeyState> writtenStates) {
     long sum = 0;
     for (KeyState state : writtenStates) {
-      sum += state.prefetchFields() + prefetchSlots(state.getKey());
+      sum += prefetchRelease(state);
     }
     prefetchSum = sum;
     for (KeyState state : writtenStates) {
@@ -158,9 +178,9 @@ public final class KeyTable {
     }
   }
 
-  /** Loads the slot in which {@link #pinState} finds an existing state into the CPU cache. */
-  public long prefetchStateSlot(Key key) {
-    return states.prefetchBucket(key.hashCode());
+  /** Returns the state that {@code key} probably has, without a cache miss. */
+  public @Nullable KeyState findProbableState(Key key) {
+    return states.findProbableValue(key.hashCode());
   }
 
   /** Loads the slots from which {@link #pinState} creates a state into the CPU cache. */
@@ -168,21 +188,24 @@ public final class KeyTable {
     return readVersions.prefetchBucket(key.hashCode()) + cache.prefetchBucket(cacheOwnerId, key);
   }
 
-  /** Loads the table slots that {@link #unpinState} uses into the CPU cache. */
-  public long prefetchSlots(Key key) {
-    return readVersions.prefetchBucket(key.hashCode()) + states.prefetchBucket(key.hashCode());
+  /** Like {@link #prefetchRowSlots}, for the row to which those slots lead. */
+  public long prefetchRowHeader(Key key) {
+    return cache.prefetchHeader(cacheOwnerId, key);
   }
 
-  /**
-   * Adds the probable state of {@code key} to {@code keyStates}, and returns whether it has one.
-   */
-  public boolean collectProbableState(Key key, List<KeyState> keyStates) {
-    return states.collectProbableValue(key.hashCode(), keyStates);
+  /** Loads what the decision of a holder of {@code state} uses into the CPU cache. */
+  public long prefetchWrite(KeyState state) {
+    if (state.getWriter() == null) {
+      return readVersions.prefetchBucket(state.getKeyHash());
+    }
+    byte[] value = state.getWrittenValue();
+    return cache.prefetchReplacement(cacheOwnerId, state)
+        + (value == null ? 0 : RowCache.prefetchRange(value, 0, value.length));
   }
 
-  /** Adds the probable row of a key without a state to {@code loader}. */
-  public void collectProbableRow(Key key, MemoryLoader loader) {
-    cache.collectHeader(cacheOwnerId, key, loader);
+  /** Loads what {@link #unpinState} uses into the CPU cache. */
+  public long prefetchRelease(KeyState state) {
+    return state.prefetchFields() + readVersions.prefetchBucket(state.getKeyHash());
   }
 
   /** Returns the cache, which may have the values of loaded states. */

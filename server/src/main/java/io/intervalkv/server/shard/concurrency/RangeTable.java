@@ -57,10 +57,17 @@ public final class RangeTable {
   private final EventLoop eventLoop;
   private final AttemptTable attempts;
 
-  /** The fields of a slot are adjacent, because every write uses all of them. */
-  private final long[] slotFields = new long[SLOT_COUNT * FIELD_COUNT];
+  /**
+   * The fields of a slot are adjacent, because every write uses all of them. Both arrays are empty
+   * until the first scan, so that the writes of a shard without scans cause no cache miss here.
+   */
+  private long[] slotFields = {};
 
-  private final CommandLog.Batch[] writeBatches = new CommandLog.Batch[SLOT_COUNT];
+  private CommandLog.Batch[] writeBatches = {};
+
+  // Until the first scan, these cover the rows of all slots.
+  private long maxWriteVersion;
+  private CommandLog.Batch lastWriteBatch;
 
   private final Map<Integer, Partition> partitions = new HashMap<>();
 
@@ -72,12 +79,33 @@ public final class RangeTable {
       long maxVersion) {
     this.eventLoop = eventLoop;
     this.attempts = attempts;
+    this.maxWriteVersion = maxVersion;
+    this.lastWriteBatch = inheritedBatch;
+  }
+
+  private boolean hasSlots() {
+    return slotFields.length > 0;
+  }
+
+  /**
+   * Must precede each use of the slots for a range. It counts the writers of the voted attempts, so
+   * none of them may be between its calls of {@link #addWriter} or {@link #removeWriter}.
+   */
+  private void createSlotsIfAbsent() {
+    if (hasSlots()) {
+      return;
+    }
     // The promises of earlier leaders need no entry here: the read version of every key covers
     // them.
+    slotFields = new long[SLOT_COUNT * FIELD_COUNT];
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      slotFields[slot * FIELD_COUNT + WRITE_VERSION] = maxVersion;
+      slotFields[slot * FIELD_COUNT + WRITE_VERSION] = maxWriteVersion;
     }
-    Arrays.fill(writeBatches, inheritedBatch);
+    writeBatches = new CommandLog.Batch[SLOT_COUNT];
+    Arrays.fill(writeBatches, lastWriteBatch);
+    for (ShardAttempt attempt : attempts.listVotedAttempts()) {
+      attempt.getAccept().getModifiedKeys().forEach(this::addWriter);
+    }
   }
 
   private static int getSlot(Key key) {
@@ -93,19 +121,14 @@ public final class RangeTable {
     slotFields[index] = Math.max(slotFields[index], version);
   }
 
-  /** Loads the slot of {@code key} into the CPU cache. */
-  public long prefetchSlot(Key key) {
-    return getReadVersion(key);
-  }
-
   /** Returns a version at or above each one at which a scan has covered {@code key}. */
   long getReadVersion(Key key) {
-    return slotFields[getFieldIndex(key, READ_VERSION)];
+    return hasSlots() ? slotFields[getFieldIndex(key, READ_VERSION)] : 0;
   }
 
   public long[] copyReadVersions() {
     long[] versions = new long[SLOT_COUNT];
-    Arrays.setAll(versions, slot -> slotFields[slot * FIELD_COUNT + READ_VERSION]);
+    Arrays.setAll(versions, slot -> hasSlots() ? slotFields[slot * FIELD_COUNT + READ_VERSION] : 0);
     return versions;
   }
 
@@ -115,26 +138,37 @@ public final class RangeTable {
       throw new InvariantViolationError("inherited " + versions.length + " range slots");
     }
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      slotFields[slot * FIELD_COUNT + READ_VERSION] = versions[slot];
+      if (versions[slot] > 0) {
+        createSlotsIfAbsent();
+        slotFields[slot * FIELD_COUNT + READ_VERSION] = versions[slot];
+      }
     }
   }
 
   public void raiseReadVersion(ScanRange range, long version) {
+    createSlotsIfAbsent();
     raiseField(range.partition(), READ_VERSION, version);
   }
 
   /** Returns a version at or above that of each row in {@code range}. */
   long getWriteVersion(ScanRange range) {
+    createSlotsIfAbsent();
     return slotFields[getFieldIndex(range.partition(), WRITE_VERSION)];
   }
 
   /** Runs {@code callback} once the store has all rows that are installed in {@code range} now. */
   public void runAfterWritten(ScanRange range, Runnable callback) {
+    createSlotsIfAbsent();
     writeBatches[getSlot(range.partition())].runAfterWritten(callback);
   }
 
   /** Records a new row of {@code key}, which the store gets from {@code batch}. */
   void recordWrite(Key key, long version, CommandLog.Batch batch) {
+    if (!hasSlots()) {
+      maxWriteVersion = Math.max(maxWriteVersion, version);
+      lastWriteBatch = batch;
+      return;
+    }
     raiseField(key, WRITE_VERSION, version);
     writeBatches[getSlot(key)] = batch;
     Partition partition = findPartition(key);
@@ -145,11 +179,13 @@ public final class RangeTable {
 
   /** Records that an undecided attempt writes {@code key} or adds to it. */
   void addWriter(Key key) {
-    slotFields[getFieldIndex(key, WRITER_COUNT)]++;
+    if (hasSlots()) {
+      slotFields[getFieldIndex(key, WRITER_COUNT)]++;
+    }
   }
 
   void removeWriter(Key key) {
-    if (--slotFields[getFieldIndex(key, WRITER_COUNT)] < 0) {
+    if (hasSlots() && --slotFields[getFieldIndex(key, WRITER_COUNT)] < 0) {
       throw new InvariantViolationError("the partition of key " + key + " has no writer");
     }
     handleChange(key);
@@ -157,6 +193,7 @@ public final class RangeTable {
 
   /** Returns the undecided attempts that write or add in {@code range}, inserts included. */
   public List<ShardAttempt> findWriters(ScanRange range) {
+    createSlotsIfAbsent();
     if (slotFields[getFieldIndex(range.partition(), WRITER_COUNT)] == 0) {
       return List.of();
     }
@@ -170,6 +207,7 @@ public final class RangeTable {
 
   /** Returns the partition of {@code range}. The caller adds to it at once. */
   Partition getOrCreatePartition(ScanRange range) {
+    createSlotsIfAbsent();
     return partitions.computeIfAbsent(
         range.partition().getHashPosition(), _ -> new Partition(eventLoop));
   }

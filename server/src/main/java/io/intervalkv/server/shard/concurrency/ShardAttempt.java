@@ -8,8 +8,11 @@ import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.codec.SmallList;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
+import io.intervalkv.server.shard.replicated.ShardCommand.PendingAdd;
 import io.intervalkv.server.time.TimeReading;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,13 @@ public final class ShardAttempt extends KeyHolder {
   private @Nullable Accept accept;
   private KeyState[] heldStates = NO_STATES;
 
+  // What a decision needs of the accept, whose objects have left the CPU cache by then.
+  private @Nullable Vote vote;
+  private int writeCount;
+  private List<PendingAdd> adds = SmallList.getEmpty();
+  private List<ScanRange> heldRanges = SmallList.getEmpty();
+  private long chargedBytes;
+
   /** The written and added keys of the vote; null until a scan needs them. */
   private Key @Nullable [] sortedModifiedKeys;
 
@@ -53,11 +63,39 @@ public final class ShardAttempt extends KeyHolder {
     transitionTo(Status.VOTED, acceptBatch);
     accept = newAccept;
     heldStates = newHeldStates;
+    vote = newAccept.vote();
+    writeCount = newAccept.writes().size();
+    adds = newAccept.adds();
+    heldRanges = newAccept.heldRanges();
+  }
+
+  int getWriteCount() {
+    return writeCount;
+  }
+
+  List<PendingAdd> getAdds() {
+    return adds;
+  }
+
+  List<ScanRange> getHeldRanges() {
+    return heldRanges;
+  }
+
+  /** Returns what the vote has added to the loop's memory for undecided votes. */
+  long getChargedBytes() {
+    return chargedBytes;
+  }
+
+  void setChargedBytes(long bytes) {
+    chargedBytes = bytes;
   }
 
   void setDecided(Decision newDecision, CommandLog.Batch decisionBatch) {
     transitionTo(Status.DECIDED, decisionBatch);
     accept = null;
+    vote = null;
+    adds = SmallList.getEmpty();
+    heldRanges = SmallList.getEmpty();
     sortedModifiedKeys = null;
     heldStates = NO_STATES;
     decision = newDecision;
@@ -107,7 +145,7 @@ public final class ShardAttempt extends KeyHolder {
 
   @Override
   public Vote getVote() {
-    return getAccept().vote();
+    return Objects.requireNonNull(vote, "attempt is not voted");
   }
 
   @Override
@@ -149,9 +187,16 @@ public final class ShardAttempt extends KeyHolder {
     return range.findFirstKey(sortedModifiedKeys, isReverse);
   }
 
-  /** Loads this attempt, its id and its vote into the CPU cache. */
+  /** Loads each cache line of this object into the CPU cache. */
+  public long prefetchFields() {
+    return getStartMicros() + connectionId + (batch == null ? 0 : 1);
+  }
+
+  /** Loads the id, the vote and the first held key's state into the CPU cache. */
   public long prefetchVote() {
-    return getId().nonce() + heldStates.length + (accept == null ? 0 : accept.vote().upper());
+    return getId().nonce()
+        + (vote == null ? 0 : vote.upper())
+        + (heldStates.length == 0 ? 0 : heldStates[0].prefetchFields());
   }
 
   /** Returns the connection of the latest prepare request, or 0. */

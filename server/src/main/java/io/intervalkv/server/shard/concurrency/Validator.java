@@ -19,7 +19,6 @@ import io.intervalkv.storage.state.ShardState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,6 @@ public final class Validator {
   private final KeyTable keys;
   private final RangeTable ranges;
   private final EffectiveRoundTrip roundTrip;
-  private final Pass pass = new Pass();
 
   public Validator(
       ShardContext loopContext,
@@ -183,15 +181,15 @@ public final class Validator {
   }
 
   /**
-   * Evaluates the loaded {@code validation}. The result is valid until the next call.
+   * Evaluates the loaded {@code validation}.
    *
    * @param minVersion the vote must start above this version
    */
   public Pass runPass(Validation validation, long minVersion, boolean isTimedOut) {
-    pass.resetState(validation, isTimedOut);
+    Pass pass = new Pass(validation, isTimedOut);
     pass.requireAbove(minVersion);
     pass.checkAccesses(validation);
-    pass.candidate = null;
+
     return pass;
   }
 
@@ -200,19 +198,17 @@ public final class Validator {
    * the interval of versions at which the shard can commit the request.
    */
   public final class Pass {
-    /** Null after the evaluation, so that the request's values can be collected. */
-    private WaitQueue.@Nullable Waiter candidate;
-
-    private long intentOwnerId;
-    private long startMicros;
+    private final WaitQueue.Waiter candidate;
+    private final long intentOwnerId;
+    private final long startMicros;
 
     /**
      * After the timeout, a read goes below the undecided writers, and anything else is rejected.
      */
-    private boolean isTimedOut;
+    private final boolean isTimedOut;
 
     private long lower;
-    private long upper;
+    private long upper = Vote.UNBOUNDED;
     private @Nullable Key upperKey;
 
     /** Whether the request only reads a key that another transaction is about to write. */
@@ -221,19 +217,11 @@ public final class Validator {
     private @Nullable Aborted rejection;
     private @Nullable WaitReason waitReason;
 
-    private Pass() {}
-
-    private void resetState(Validation validation, boolean hasTimedOut) {
-      candidate = validation;
-      intentOwnerId = validation.getRequest().intentOwnerId();
-      startMicros = validation.getRequest().startMicros();
-      isTimedOut = hasTimedOut;
-      lower = 0;
-      upper = Vote.UNBOUNDED;
-      upperKey = null;
-      readsClaimedKey = false;
-      rejection = null;
-      waitReason = null;
+    private Pass(Validation validation, boolean isTimedOut) {
+      this.candidate = validation;
+      this.intentOwnerId = validation.getRequest().intentOwnerId();
+      this.startMicros = validation.getRequest().startMicros();
+      this.isTimedOut = isTimedOut;
     }
 
     private void checkAccesses(Validation validation) {
@@ -405,8 +393,7 @@ public final class Validator {
 
     /** Keeps queues first-in first-out, so that a stream of sharing accesses starves no other. */
     private boolean hasEarlierWaiter(WaitQueue queue, Predicate<WaitReason> isConflicting) {
-      return !isTimedOut
-          && queue.hasEarlierWaiter(Objects.requireNonNull(candidate), isConflicting);
+      return !isTimedOut && queue.hasEarlierWaiter(candidate, isConflicting);
     }
 
     private void waitForKey(KeyState state, AccessMode mode, @Nullable KeyHolder holder) {

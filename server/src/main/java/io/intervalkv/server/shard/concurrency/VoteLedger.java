@@ -10,10 +10,9 @@ import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.codec.SmallList;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.protocol.message.ScanAccess;
-import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.loop.RowCache;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.replicated.ShardCommand;
@@ -126,30 +125,30 @@ public final class VoteLedger {
 
   private Accept createAccept(
       Request.Prepare request, KeyState[] states, Vote vote, long mapEpoch) {
-    List<Key> heldReads = List.of();
-    List<PendingWrite> writes = List.of();
-    List<PendingAdd> adds = List.of();
+    SmallList<Key> heldReads = SmallList.getEmpty();
+    SmallList<PendingWrite> writes = SmallList.getEmpty();
+    SmallList<PendingAdd> adds = SmallList.getEmpty();
     for (int index = 0; index < states.length; index++) {
       KeyAccess access = request.accesses().get(index);
       if (access.add() != null) {
-        adds = SmallLists.appendElement(adds, new PendingAdd(access.key(), access.add()));
+        adds = adds.appendElement(new PendingAdd(access.key(), access.add()));
       } else if (access.isWrite()) {
         writes =
-            SmallLists.appendElement(
-                writes, new PendingWrite(access.key(), states[index].getVersion(), access.value()));
+            writes.appendElement(
+                new PendingWrite(access.key(), states[index].getVersion(), access.value()));
       } else if (keys.getCache()
               .findSuccessorVersion(
                   states[index], access.observedVersion(), bounds.getVoteFloorVersion())
           == RowCache.CURRENT) {
         // Also below an undecided writer: if that aborts, the next one may have a smaller lower.
-        heldReads = SmallLists.appendElement(heldReads, access.key());
+        heldReads = heldReads.appendElement(access.key());
       }
     }
     // A range is held even if it was overwritten: its other keys can still get lower versions.
-    List<ScanRange> heldRanges =
-        request.scans().isEmpty()
-            ? List.of()
-            : request.scans().stream().map(ScanAccess::range).toList();
+    SmallList<ScanRange> heldRanges = SmallList.getEmpty();
+    for (int index = 0; index < request.scans().size(); index++) {
+      heldRanges = heldRanges.appendElement(request.scans().get(index).range());
+    }
     return new Accept(
         request.id(),
         mapEpoch,
@@ -209,14 +208,21 @@ public final class VoteLedger {
   }
 
   private void finishAttempt(ShardAttempt attempt, Decision decision, CommandLog.Batch batch) {
-    Accept accept = attempt.getAccept();
     KeyState[] heldStates = attempt.getHeldStates();
+    List<PendingAdd> adds = attempt.getAdds();
+    List<ScanRange> heldRanges = attempt.getHeldRanges();
     attempts.markDecided(attempt, decision, batch);
     if (decision instanceof Committed(long version)) {
-      installEffects(accept, heldStates, version, batch);
+      installEffects(heldStates, attempt.getWriteCount(), adds, version, batch);
+      for (int index = 0; index < heldRanges.size(); index++) {
+        ranges.raiseReadVersion(heldRanges.get(index), version);
+      }
     }
-    releaseHolds(attempt, accept, heldStates);
-    chargeBytes(-estimateBytes(accept));
+    releaseKeys(attempt, heldStates, attempt.getWriteCount() + adds.size());
+    for (int index = 0; index < heldRanges.size(); index++) {
+      ranges.releaseHolds(attempt, heldRanges.get(index));
+    }
+    chargeBytes(-attempt.getChargedBytes());
   }
 
   /** Releases the memory charges of this term. */
@@ -236,20 +242,17 @@ public final class VoteLedger {
     return KEY_BYTES + key.getSizeBytes();
   }
 
-  private static long estimateBytes(Accept accept) {
+  private static long estimateBytes(Accept accept, KeyState[] heldStates) {
     long bytes = VOTE_BYTES;
-    for (PendingWrite write : accept.writes()) {
-      byte[] value = write.value();
-      bytes += estimateBytes(write.key()) + (value == null ? 0 : value.length);
+    for (KeyState state : heldStates) {
+      bytes += estimateBytes(state.getKey());
     }
-    for (PendingAdd add : accept.adds()) {
-      bytes += estimateBytes(add.key());
+    for (int index = 0; index < accept.writes().size(); index++) {
+      byte[] value = accept.writes().get(index).value();
+      bytes += value == null ? 0 : value.length;
     }
-    for (Key key : accept.heldReads()) {
-      bytes += estimateBytes(key);
-    }
-    for (ScanRange range : accept.heldRanges()) {
-      bytes += KEY_BYTES + range.getSizeBytes();
+    for (int index = 0; index < accept.heldRanges().size(); index++) {
+      bytes += KEY_BYTES + accept.heldRanges().get(index).getSizeBytes();
     }
     return bytes;
   }
@@ -266,11 +269,11 @@ public final class VoteLedger {
     List<Key> reads = accept.heldReads();
     KeyState[] heldStates = new KeyState[writes.size() + adds.size() + reads.size()];
     attempt.setVoted(accept, heldStates, batch);
-    chargeBytes(estimateBytes(accept));
+
     int heldCount = 0;
     for (int index = 0; index < writes.size(); index++) {
       KeyState state = keys.pinState(writes.get(index).key());
-      state.addWriter(attempt);
+      state.addWriter(attempt, writes.get(index).value());
       ranges.addWriter(state.getKey());
       heldStates[heldCount++] = state;
     }
@@ -289,25 +292,26 @@ public final class VoteLedger {
       ScanRange range = accept.heldRanges().get(index);
       ranges.getOrCreatePartition(range).holds.addRange(attempt, range);
     }
+    attempt.setChargedBytes(estimateBytes(accept, heldStates));
+    chargeBytes(attempt.getChargedBytes());
   }
 
   private void installEffects(
-      Accept accept, KeyState[] heldStates, long version, CommandLog.Batch batch) {
+      KeyState[] heldStates,
+      int writeCount,
+      List<PendingAdd> adds,
+      long version,
+      CommandLog.Batch batch) {
     bounds.raiseMaxVersion(version);
-    int writeCount = accept.writes().size();
-    int modifiedKeyCount = writeCount + accept.adds().size();
     for (int index = 0; index < heldStates.length; index++) {
       KeyState state = heldStates[index];
       if (index < writeCount) {
-        installRow(state, version, accept.writes().get(index).value(), batch);
-      } else if (index < modifiedKeyCount) {
-        commitAdd(state, version, accept.adds().get(index - writeCount));
+        installRow(state, version, state.getWrittenValue(), batch);
+      } else if (index < writeCount + adds.size()) {
+        commitAdd(state, version, adds.get(index - writeCount));
       } else {
         state.raiseReadVersion(version);
       }
-    }
-    for (int index = 0; index < accept.heldRanges().size(); index++) {
-      ranges.raiseReadVersion(accept.heldRanges().get(index), version);
     }
   }
 
@@ -317,8 +321,7 @@ public final class VoteLedger {
     ranges.recordWrite(state.getKey(), version, batch);
   }
 
-  private void releaseHolds(ShardAttempt attempt, Accept accept, KeyState[] heldStates) {
-    int modifiedKeyCount = accept.writes().size() + accept.adds().size();
+  private void releaseKeys(ShardAttempt attempt, KeyState[] heldStates, int modifiedKeyCount) {
     for (int index = 0; index < heldStates.length; index++) {
       KeyState state = heldStates[index];
       state.removeHolder(attempt);
@@ -328,9 +331,6 @@ public final class VoteLedger {
       }
       state.wakeWaiters();
       keys.unpinState(state);
-    }
-    for (int index = 0; index < accept.heldRanges().size(); index++) {
-      ranges.releaseHolds(attempt, accept.heldRanges().get(index));
     }
   }
 

@@ -68,7 +68,7 @@ final class CommitService {
     }
     if (request.decision() instanceof Committed committed
         && (!attempt.isVoted()
-            || !attempt.getAccept().vote().contains(committed.version())
+            || !attempt.getVote().contains(committed.version())
             || bounds.isFutureVersion(committed.version()))) {
       loopContext.countEvent("refused_decisions");
     } else if (attempt.isVoted()) {

@@ -25,15 +25,18 @@ public final class DataShard implements StateMachine {
   private final ShardState store;
   private final ShardStateMachine stateMachine;
   private final ReplicaCache cache;
+  private final Prefetcher prefetcher;
   private @Nullable ShardLeader leader;
 
   public DataShard(
       ShardContext shardContext,
+      Prefetcher prefetcher,
       ShardSettings settings,
       ShardInfo shard,
       ShardState store,
       ShardState.MemoryImage image) {
     this.shardContext = shardContext;
+    this.prefetcher = prefetcher;
     this.settings = settings;
     this.shard = shard;
     this.store = store;
@@ -77,6 +80,7 @@ public final class DataShard implements StateMachine {
             store,
             stateMachine,
             cache.startTerm(),
+            prefetcher,
             proposer,
             this::endTerm);
     leader = newLeader;

@@ -57,8 +57,8 @@ final class DecisionRecorder {
     }
     long voteAgeMicros = diagnostics.getVoteAgeMicros(attempt);
     if (!isFromResolver) {
-roundTrip.recordUndecidedMicros(voteAgeMicros);
-}
+      roundTrip.recordUndecidedMicros(voteAgeMicros);
+    }
     diagnostics.recordDecision(attempt, decision instanceof Committed, voteAgeMicros);
     ledger.logDecision(attempt, decision, isFromResolver);
     attempt.notifyWaiters(decision);

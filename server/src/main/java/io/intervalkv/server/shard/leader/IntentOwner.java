@@ -2,6 +2,7 @@ package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.codec.SmallList;
 import io.intervalkv.server.shard.concurrency.IntentLease;
 import io.intervalkv.server.shard.concurrency.KeyState;
 import java.util.ArrayList;
@@ -20,10 +21,7 @@ final class IntentOwner extends IntentLease {
 
   private @Nullable List<KeyState> laterStates;
 
-  /** The boxed owner id, by which the table finds this object. */
-  final Long tableKey;
-
-  List<ScanRange> ranges = List.of();
+  SmallList<ScanRange> ranges = SmallList.getEmpty();
   long connectionId;
 
   /** The requests that are queued for an intent. */
@@ -35,13 +33,16 @@ final class IntentOwner extends IntentLease {
   boolean isRenewed;
   boolean isReleased;
 
-  IntentOwner(Long ownerId, long startMicros) {
+  IntentOwner(long ownerId, long startMicros) {
     super(ownerId, startMicros);
-    this.tableKey = ownerId;
   }
 
   int getStateCount() {
     return (firstState == null ? 0 : 1) + (laterStates == null ? 0 : laterStates.size());
+  }
+
+  @Nullable KeyState findFirstState() {
+    return firstState;
   }
 
   void addState(KeyState state) {
@@ -75,6 +76,6 @@ final class IntentOwner extends IntentLease {
 
   @Override
   public long prefetchFields() {
-    return super.prefetchFields() + ranges.size();
+    return super.prefetchFields() + (firstState == null ? 0 : 1);
   }
 }

@@ -115,6 +115,16 @@ final class IntentQueue {
     this.holdNanos = Math.max(MIN_HOLD_NANOS, initialHoldNanos);
   }
 
+  /** Returns the first waiter whose owner is not released, or null. */
+  @Nullable Acquisition findFirstLiveWaiter() {
+    for (Acquisition waiter : waiters) {
+      if (!waiter.owner.isReleased) {
+        return waiter;
+      }
+    }
+    return null;
+  }
+
   /** Returns whether a tentative claim is likely to get its turn before its deadline. */
   boolean admitsTentativeWaiter() {
     return waiters.size() < MAX_TENTATIVE_WAITER_COUNT

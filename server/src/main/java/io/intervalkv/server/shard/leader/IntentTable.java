@@ -8,7 +8,6 @@ import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
-import io.intervalkv.protocol.runtime.SmallLists;
 import io.intervalkv.server.loop.IntentBudget;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.concurrency.BucketMap;
@@ -66,6 +65,27 @@ final class IntentTable {
   /** The state of a key, its table entry and its owner's reference, without the key's bytes. */
   private static final int INTENT_OVERHEAD_BYTES = 256;
 
+  private static final class OwnerMap extends BucketMap<Long, IntentOwner> {
+    @Override
+    protected Long getKey(IntentOwner owner) {
+      return owner.getOwnerId();
+    }
+
+    @Override
+    protected boolean hasKey(IntentOwner owner, Long ownerId) {
+      return owner.getOwnerId() == ownerId;
+    }
+
+    @Override
+    protected int getHash(IntentOwner owner) {
+      return Long.hashCode(owner.getOwnerId());
+    }
+
+    @Nullable IntentOwner findOwner(long ownerId) {
+      return getValue(Long.hashCode(ownerId), ownerId);
+    }
+  }
+
   private final LoopContext loopContext;
   private final IntentBudget budget;
   private final ScopedEventLoop term;
@@ -74,7 +94,7 @@ final class IntentTable {
   private final EffectiveRoundTrip roundTrip;
   private final ContentionTracker contention;
   private final ReadService reads;
-  private final BucketMap<Long, IntentOwner> owners = new BucketMap<>();
+  private final OwnerMap owners = new OwnerMap();
 
   /** Has no empty queue. Each waiter pins the state of its key. */
   private final Map<Key, IntentQueue> queues = new HashMap<>();
@@ -123,14 +143,14 @@ final class IntentTable {
     owner.markDefinite();
     if (owner.ranges.size() < Limits.MAX_TRANSACTION_KEY_COUNT && !budget.isExhausted()) {
       countIntent(owner, range.encodeToBytes().length);
-      owner.ranges = SmallLists.appendElement(owner.ranges, range);
+      owner.ranges = owner.ranges.appendElement(range);
       ranges.addIntent(owner, range);
     }
     owner.extendLease(term.getMonotonicNanos());
   }
 
   void updateIntents(long ownerId, boolean isRelease) {
-    IntentOwner owner = owners.getValue(ownerId);
+    IntentOwner owner = owners.findOwner(ownerId);
     if (owner == null) {
       return;
     }
@@ -141,8 +161,9 @@ final class IntentTable {
     }
   }
 
-  long prefetchOwnerSlot(long ownerId) {
-    return owners.prefetchBucket(Long.hashCode(ownerId));
+  /** Returns the owner that probably has {@code ownerId}, without a cache miss. */
+  @Nullable IntentOwner findProbableOwner(long ownerId) {
+    return owners.findProbableValue(Long.hashCode(ownerId));
   }
 
   void handleConnectionClosed(long connectionId) {
@@ -169,11 +190,11 @@ final class IntentTable {
   }
 
   private IntentOwner getOrCreateOwner(IntentClaim claim, Responder responder) {
-    Long ownerId = claim.ownerId();
-    IntentOwner owner = owners.getValue(ownerId);
+    long ownerId = claim.ownerId();
+    IntentOwner owner = owners.findOwner(ownerId);
     if (owner == null) {
       owner = new IntentOwner(ownerId, claim.startMicros());
-      owners.addEntry(ownerId, owner);
+      owners.addValue(owner);
     }
     owner.connectionId = responder.getConnectionId();
     owner.isRenewed |= claim.isRenewed();
@@ -392,8 +413,7 @@ final class IntentTable {
   private void serveQueue(KeyState state, IntentQueue queue) {
     long nowNanos = term.getMonotonicNanos();
     List<Acquisition> removedWaiters = new ArrayList<>();
-    Acquisition first =
-        queue.waiters.stream().filter(waiter -> !waiter.owner.isReleased).findFirst().orElse(null);
+    Acquisition first = queue.findFirstLiveWaiter();
     if (first != null && computeDueNanos(state, queue, nowNanos) <= nowNanos) {
       queue.recordGrant(first.getType(), nowNanos);
       grantIntent(first.owner, keys.pinState(state.getKey()), first.getType());
@@ -448,7 +468,7 @@ final class IntentTable {
   }
 
   private void releaseOwner(IntentOwner owner) {
-    owners.removeEntry(owner.tableKey);
+    owners.removeValue(owner);
     owner.isReleased = true;
     releaseBytes(owner);
     releaseKeys(owner, 0);

@@ -57,6 +57,7 @@ final class ShardLeader implements LeaderService {
   private final IdempotencyExpiry idempotencyExpiry;
   private final LeaderStateTransfer stateTransfer;
   private final Prefetcher prefetcher;
+  private final Prefetcher.Tables tables;
   private final Runnable stopCallback;
 
   /**
@@ -71,10 +72,12 @@ final class ShardLeader implements LeaderService {
       ShardState store,
       ShardStateMachine stateMachine,
       KeyTable keys,
+      Prefetcher prefetcher,
       Proposer proposer,
       Runnable stopCallback) {
     this.stateMachine = stateMachine;
     this.keys = keys;
+    this.prefetcher = prefetcher;
     this.stopCallback = stopCallback;
     int shardId = shard.shardId();
     EventLoop eventLoop = context.getEventLoop();
@@ -143,7 +146,7 @@ final class ShardLeader implements LeaderService {
         new IdempotencyExpiry(
             context, term, settings, shardId, store, stateMachine, this::handleRequest);
     stateTransfer = new LeaderStateTransfer(bounds, keys, ranges, roundTrip, recovery, intents);
-    prefetcher = new Prefetcher(keys, ranges, attempts, intents);
+    tables = new Prefetcher.Tables(keys, attempts, intents);
   }
 
   void startTerm(@Nullable LeaderState inheritedState) {
@@ -170,7 +173,7 @@ final class ShardLeader implements LeaderService {
 
   @Override
   public void announceRequest(Request request) {
-    prefetcher.addRequest(request);
+    prefetcher.addRequest(tables, request);
   }
 
   @Override
@@ -269,7 +272,7 @@ final class ShardLeader implements LeaderService {
   }
 
   void handleApplied(long index) {
-    log.handleApplied(index, prefetcher::prefetchReplies);
+    log.handleApplied(index, callbacks -> prefetcher.prefetchReplies(keys, callbacks));
     keys.unpinAppliedRows();
   }
 
@@ -312,6 +315,7 @@ final class ShardLeader implements LeaderService {
     log.stopProposing();
     ledger.close();
     intents.releaseBudget();
+    prefetcher.discardRequests();
     stopCallback.run();
   }
 }

@@ -33,11 +33,11 @@ class TransitionInvariantTest {
 
   @Test
   void letsOnlyEarlierReaderJoinWriter() {
-    state.addWriter(createVotedAttempt(10, Vote.UNBOUNDED));
+    state.addWriter(createVotedAttempt(10, Vote.UNBOUNDED), null);
 
     state.addReader(createVotedAttempt(1, 9));
     assertViolation(() -> state.addReader(createVotedAttempt(1, 10)));
-    assertViolation(() -> state.addWriter(createVotedAttempt(20, 30)));
+    assertViolation(() -> state.addWriter(createVotedAttempt(20, 30), null));
     assertViolation(() -> state.addAdder(createVotedAttempt(20, 30), ADD));
   }
 
@@ -45,11 +45,11 @@ class TransitionInvariantTest {
   void letsOnlyLaterModificationJoinReader() {
     state.addReader(createVotedAttempt(1, 10));
 
-    assertViolation(() -> state.addWriter(createVotedAttempt(10, 30)));
+    assertViolation(() -> state.addWriter(createVotedAttempt(10, 30), null));
     assertViolation(() -> state.addAdder(createVotedAttempt(10, 30), ADD));
     state.addAdder(createVotedAttempt(11, 30), ADD);
     assertViolation(() -> state.addReader(createVotedAttempt(1, 11)));
-    assertViolation(() -> state.addWriter(createVotedAttempt(40, 50)));
+    assertViolation(() -> state.addWriter(createVotedAttempt(40, 50), null));
   }
 
   @Test
