@@ -49,6 +49,8 @@ class HealthReportTest {
     SimulatedNode leader = cluster.findLeader(1).orElseThrow();
     leader.getMachine().setDiskLatencyNanos(HUNG_DISK_LATENCY.toNanos());
     cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    // The leader does not serve during its attempts to transfer the shard, which time out.
+    cluster.waitUntil("a serving leader", () -> cluster.findLeader(1).isPresent());
 
     assertThat(cluster.findLeader(1)).contains(leader);
     assertThat(loadStatus().getShardHealth().get(1).getToleratedFailureCount()).isZero();
