@@ -1,5 +1,6 @@
 package io.intervalkv.verification;
 
+import java.util.Objects;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.localcluster.Polling;
@@ -16,7 +17,10 @@ import java.util.regex.Pattern;
 final class ClusterOperator {
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
   private static final Pattern CONFIRMATION_PATTERN =
-      Pattern.compile("intervalkv (node confirm-disk \\d+( --accept-data-loss)?)");
+      Pattern.compile("intervalkv node confirm-disk (\\d+)");
+
+  /** Covers the expiry of all leases, a survey of the shards, and a slow machine. */
+  private static final Duration SYNCHRONIZATION_TIMEOUT = Duration.ofSeconds(20);
 
   private final LocalCluster cluster;
   private final Load load;
@@ -46,8 +50,8 @@ final class ClusterOperator {
   }
 
   /**
-   * Runs the confirmations that {@code status} names. No disk may have lost data, but a kill can
-   * tear a write, after which the command accepts a loss.
+   * Runs the confirmations that {@code status} names. No disk may have lost data or have a torn
+   * write, so a node that requires {@code --accept-data-loss} fails the run.
    */
   void confirmDisksUntilServing() {
     waitUntil(
@@ -56,7 +60,7 @@ final class ClusterOperator {
           CONFIRMATION_PATTERN
               .matcher(runCommand("status").output())
               .results()
-              .forEach(match -> runRequiredCommand(match.group(1).split(" ")));
+              .forEach(match -> runRequiredCommand("node", "confirm-disk", match.group(1)));
           return getStatus().isServing();
         });
   }
@@ -65,6 +69,18 @@ final class ClusterOperator {
   void waitUntilRepaired() {
     cluster.waitUntilServing();
     waitUntil("replicas did not recover", () -> getStatus().getToleratedFailureCount() > 0);
+  }
+
+  /** A doubt about the time exempts attempts from the check of real-time order, so it must end. */
+  void waitUntilSynchronized() {
+    waitUntil(
+        "nodes did not synchronize with the cluster time",
+        SYNCHRONIZATION_TIMEOUT,
+        () -> getStatus().nodes().stream()
+            .map(ClusterStatus.NodeReport::status)
+            .filter(Objects::nonNull)
+            .flatMap(status -> status.loops().stream())
+            .allMatch(loop -> loop.timeUncertaintyMicros() > 0));
   }
 
   void waitUntil(String failureMessage, BooleanSupplier condition) {

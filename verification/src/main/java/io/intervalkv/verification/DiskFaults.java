@@ -72,8 +72,12 @@ final class DiskFaults {
     complete.start();
   }
 
-  /** Kills {@code members}. All shards must serve again before {@code absentNode} returns. */
+  /**
+   * Kills {@code members}. All shards must serve again before {@code absentNode} returns. The kill
+   * follows a pause, because it could tear a write, which a confirmation must refuse.
+   */
   void restartAllExcept(List<NodeProcess> members, NodeProcess absentNode) {
+    pauseBetweenSystemCalls(members);
     members.parallelStream().forEach(NodeProcess::kill);
     members.stream().filter(node -> !node.equals(absentNode)).forEach(NodeProcess::start);
     operator.confirmDisksUntilServing();
@@ -166,10 +170,14 @@ final class DiskFaults {
   }
 
   private void pauseAndCopyFiles(NodeProcess node, Path target) {
-    node.pause();
+    pauseBetweenSystemCalls(List.of(node));
+    DataFiles.copyInPlace(node.getDataDirectory(), target);
+  }
+
+  private void pauseBetweenSystemCalls(List<NodeProcess> nodes) {
+    nodes.parallelStream().forEach(NodeProcess::pause);
     // A thread stops only after its current system call.
     Threads.sleepRandomMillis(random, 300, 500);
-    DataFiles.copyInPlace(node.getDataDirectory(), target);
   }
 
   private static Path getSavedDirectory(NodeProcess node) {

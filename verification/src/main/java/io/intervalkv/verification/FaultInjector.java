@@ -107,6 +107,7 @@ final class FaultInjector {
             injectFault(remainingKinds.removeLast());
             if (++faultCount % FAULTS_PER_REPLACEMENT == 0 && recorder.getNanos() < endNanos) {
               replacer.replaceNextNode();
+              finishFault();
             }
           }
         });
@@ -194,7 +195,13 @@ final class FaultInjector {
               node, replicas.get(1), replicas.get(2), kind == FaultKind.CLONED_NODE_RESUMES);
       case DAMAGED_STATES_OF_MAJORITY -> diskFaults.damageStates(majority);
     }
+    finishFault();
+  }
+
+  private void finishFault() {
     operator.waitUntilRepaired();
+    operator.waitUntilSynchronized();
+    recorder.record(new Event.Repair(recorder.getNanos()));
   }
 
   private void recordFault(String description) {

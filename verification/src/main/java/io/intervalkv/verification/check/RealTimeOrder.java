@@ -1,5 +1,8 @@
 package io.intervalkv.verification.check;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.Event.TimeDoubt;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -7,7 +10,8 @@ import java.util.List;
 
 /**
  * The order of each attempt after those that were acknowledged to any session before it began. An
- * attempt is exempt if it overlaps a {@link TimeDoubt}. Its reads must still be fresh.
+ * attempt is exempt if it overlaps a {@link TimeDoubt}. Its reads must still be fresh. Outside
+ * injected faults, a conclusive record has at most half of its attempts exempt.
  */
 final class RealTimeOrder {
   private record Acknowledgement(ResolvedAttempt resolved, long timeNanos) {}
@@ -44,6 +48,24 @@ final class RealTimeOrder {
                             timesNanos, resolved.attempt.beginNanos() - 1))
             .toArray();
     reportStrictness(history, findings);
+    limitExemptions(history, doubts, findings);
+  }
+
+  private static void limitExemptions(History history, List<TimeDoubt> doubts, Findings findings) {
+    TreeMap<Long, Boolean> hasFaultByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, false));
+    history.getEvents(Event.Fault.class).forEach(fault -> hasFaultByTime.put(fault.beginNanos(), true));
+    history.getEvents(Event.Repair.class).forEach(repair -> hasFaultByTime.put(repair.timeNanos(), false));
+    List<ResolvedAttempt> attempts =
+        history.getAttempts().stream()
+            .filter(resolved -> !hasFaultByTime.headMap(resolved.attempt.endNanos(), true).lastEntry().getValue())
+            .toList();
+    long exemptCount = attempts.stream().filter(resolved -> isExempt(resolved, doubts)).count();
+    findings.addCount("real_time_exempt_without_fault_count", exemptCount);
+    if (2 * exemptCount > attempts.size()) {
+      findings.addGap(
+          "%d of %d attempts outside injected faults are exempt from real-time order, because a leader was not synchronized"
+              .formatted(exemptCount, attempts.size()));
+    }
   }
 
   private static boolean isExempt(ResolvedAttempt resolved, List<TimeDoubt> doubts) {

@@ -17,6 +17,7 @@ public sealed interface Event
         Event.Placement,
         Event.ReplicaComparison,
         Event.Fault,
+        Event.Repair,
         Event.Outage,
         Event.ClientDeath,
         Event.LateCall,
@@ -59,6 +60,9 @@ public sealed interface Event
 
   /** The start of an injected fault. */
   record Fault(long beginNanos, String description) implements Event {}
+
+  /** All injected faults have ended, and the cluster has recovered from them. */
+  record Repair(long timeNanos) implements Event {}
 
   /** Throughout this interval, each listed shard certainly had no running majority. */
   record Outage(long beginNanos, long endNanos, Set<Integer> shardIds) implements Event {}

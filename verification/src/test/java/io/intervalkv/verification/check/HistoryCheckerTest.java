@@ -60,6 +60,7 @@ class HistoryCheckerTest {
   /** {@link RealTimeOrderTest} covers the only check that this exempts. */
   @BeforeEach
   void putTheTimeInDoubt() {
+    record.addEvent(new Event.Fault(0, "no reference"));
     record.addEvent(new Event.TimeDoubt(0, Long.MAX_VALUE));
   }
 
