@@ -151,14 +151,27 @@ class MemoryRestoreTest {
       SimulatedNode replacement =
           cluster.startDuplicate(
               original, isClone ? original.getDisk().copyBlocks() : original.createEmptyDisk());
-      // A connection to the paused process would delay the admission beyond the end of the pause.
-      cluster.getNetwork().withdrawAddress(original.getMachine());
       cluster.waitUntil("the admission", replacement::isRecovered);
       cluster.waitUntil("the first process to stop", original::isReplaced);
       cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
       assertThat(replacement.isRecovered()).isTrue();
     }
     assertThat(countRestarts()).isEqualTo(2);
+  }
+
+  /** The peers reconnect to the paused process before its address moves to the replacement. */
+  @Test
+  void admitsAReplacementWithinTheTimeoutOfAConnectionToThePausedProcess() {
+    for (SimulatedNode original : List.of(restored, outsider)) {
+      original.pause(SNAPSHOT_AGE);
+      cluster.getScheduler().advanceTime(LONG_PAUSE);
+      SimulatedNode replacement = cluster.startDuplicate(original, original.createEmptyDisk());
+      cluster.getNetwork().withdrawAddress(original.getMachine());
+      cluster.getScheduler().advanceTime(OBSERVATION_PERIOD);
+
+      assertThat(replacement.isRecovered()).isTrue();
+      cluster.waitUntil("the first process to stop", original::isReplaced);
+    }
   }
 
   @Test

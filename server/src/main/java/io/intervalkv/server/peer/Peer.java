@@ -23,7 +23,7 @@ public final class Peer {
 
   private static final int MIN_KEEPALIVE_TICK_COUNT = 8;
 
-  /** A replication connection is silent while one large frame is in transit. */
+  /** An established replication connection is silent while one large frame is in transit. */
   private static final int REPLICATION_TIMEOUT_MULTIPLIER = 4;
 
   /** For how many idle ticks a {@link PeerFrame.PortProbeFailure} or its confirmation is valid. */
@@ -316,8 +316,8 @@ public final class Peer {
             && !isReplicationDelayed();
     long intervalNanos = monitor.getTickTimer().getIntervalNanos();
     long timeoutNanos = settings.connectionTimeout().toNanos();
-    control.tick(nowNanos, intervalNanos, timeoutNanos);
-    replication.tick(nowNanos, intervalNanos, REPLICATION_TIMEOUT_MULTIPLIER * timeoutNanos);
+    control.tick(nowNanos, intervalNanos, timeoutNanos, 1);
+    replication.tick(nowNanos, intervalNanos, timeoutNanos, REPLICATION_TIMEOUT_MULTIPLIER);
     if (!monitor.isDialerOf(endpoint) && inquiry.isInquiryDue(isProcessAlive(), nowNanos)) {
       inquiry.sendInquiry(
           monitor.createDialer(endpoint, Handshake.Purpose.CONTROL),

@@ -17,6 +17,12 @@ final class PeerChannel {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /**
+   * An address can resolve to a paused process and to its replacement. A dial therefore has only
+   * this fraction of the timeout, except for one in this many, which a slow handshake needs.
+   */
+  private static final int SHORT_DIAL_DIVISOR = 4;
+
   /** Above this, frames are dropped. It exceeds the largest frame. */
   private static final long MAX_QUEUED_BYTES = 2L * Limits.MAX_FRAME_BYTES;
 
@@ -46,6 +52,9 @@ final class PeerChannel {
   private long silentNanos;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long nextDialNanos;
+
+  /** The timeouts since the last established connection. */
+  private int dialTimeoutCount;
 
   /**
    * @param dialer opens a connection; null on the accepting side
@@ -142,18 +151,28 @@ final class PeerChannel {
    *
    * @param tickNanos counts as silence if no frame has arrived. Counting ticks instead of reading
    *     the clock excludes the time in which this loop was stalled.
+   * @param establishedMultiplier extends {@code baseTimeoutNanos} after the first ping
    */
-  void tick(long nowNanos, long tickNanos, long timeoutNanos) {
+  void tick(long nowNanos, long tickNanos, long baseTimeoutNanos, int establishedMultiplier) {
     if (connection != null) {
+      long timeoutNanos =
+          isEstablished
+              ? establishedMultiplier * baseTimeoutNanos
+              : isShortDial() ? baseTimeoutNanos / SHORT_DIAL_DIVISOR : baseTimeoutNanos;
       silentNanos = hasActivity ? 0 : silentNanos + tickNanos;
       hasActivity = false;
       if (silentNanos > timeoutNanos) {
+        dialTimeoutCount += isEstablished ? 0 : 1;
         disconnect();
         listener.handleClose("no frame for " + timeoutNanos / 1_000_000 + " ms", false);
       }
     } else if (dialer != null && nowNanos >= nextDialNanos) {
       connection = dialer.apply(createConnectionListener());
     }
+  }
+
+  private boolean isShortDial() {
+    return dialer != null && (dialTimeoutCount + 1) % SHORT_DIAL_DIVISOR != 0;
   }
 
   void disconnect() {
@@ -177,6 +196,7 @@ final class PeerChannel {
     hasActivity = true;
     if (frame instanceof PeerFrame.Ping ping) {
       isEstablished = true;
+      dialTimeoutCount = 0;
       incarnation = ping.incarnation();
     }
     listener.handleFrame(frame);
