@@ -103,11 +103,18 @@ An estimate of an unsynchronized leader gets 1 ms of tolerance, or the drift bet
 A disproved reference used to let all leases expire, and then stepped by the survey's margin of 250 ms, which the nodes learned at different times. It now takes over from another host's bounds,
 and the other nodes stay synchronized. Reading that code also showed that steering moved the time by 10 µs at once, which could disprove a sample from just before the tick. It now precedes each sample.
 
-The same pauses for 120 s then gave 0 of 5,261 commits out of order, no stale snapshot, and 16 aborts by withdrawal. Each figure is from one run on a saturated machine.
+Two runs with the same pauses then gave 0 of 5,261 and 0 of 17,544 commits out of order, no stale snapshot, and 16 and 14 aborts by withdrawal. The machine was saturated.
 400 simulator seeds passed, 8 of them with a withdrawal. So did 200 seeds of a build that fails every 20th check at random, with 4,674 withdrawals.
 
+### A raw clock that runs fast
+
+In the simulator, one of three raw clocks gained 1 ms every 12 ms for 3.6 s. The cluster time followed by 293 ms, and commits stayed in order. The median of wall clocks in 0.2.0 outvoted such a clock.
+A majority could do so again, but that node has already given its lower bound to clients and to its logs. Ignoring it would lose real-time order, and following it only costs aborts and a lead. It was not built.
+
+### Limits of doubt
+
 Doubt exempted transactions from the check of real-time order without a limit, so permanent doubt would have passed. Each seed now requires that it ends after the faults.
-`verify` has no such limit yet.
+`verify` requires that within 20 s of each repair, and is inconclusive if most attempts outside its faults are exempt.
 
 ## The cost of all fixes of wrong answers
 

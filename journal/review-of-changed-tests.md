@@ -36,3 +36,21 @@ That did not occur in 40 runs. The test now takes the descriptors twice.
 
 At `d943f1e7`, all 28 expected failures failed for their documented reason. Two would also have accepted an unrelated failure:
 `DescriptorExhaustionTest` a process that hangs, and `LargeValueFloodTest` any of four other assertions on any of 512 seeds. They no longer do.
+
+## Since 0.2.0: clocks, pauses and measurements
+
+A second reader, who wrote none of these changes, compared them with `678d0f45`.
+
+| Test or tool | Verdict | Evidence or correction |
+|---|---|---|
+| `ClockErrorTest.followsNoSlewOfOneNode` | The same input, but it covers less | `slewClocks` has the body of the old `advanceClocks`. That also stood for a faulty clock source, which now includes the raw clock. With that input the old assertion fails by 293 ms, [by design](cluster-time.md#a-raw-clock-that-runs-fast). `commitsInOrderWhileOneRawClockRunsFast` has the input, and checks order, progress and the lead |
+| `MemoryRestoreTest` | Weaker, and restored | `withdrawAddress` hid a defect: a replication connection to a paused process got the 16 s timeout of a large frame before its first ping. Each connection reaches the paused process with probability 1/2, so 13 of 128 seeds missed the admission within the pause of 20 s. With 4 s, 1 did. Three of four dials now wait 1 s for that ping, and none fails |
+| `ClockEnvelope`, `ClockObserver` | Stricter without doubt, weaker with it; corrected | They tolerated a gap of the measured skew, and none is tolerated now. But `TimeDoubt` exempted without a limit, which it now [has](cluster-time.md#limits-of-doubt) |
+| `ClusterOperator` | Weaker, and restored | It passed `--accept-data-loss` whenever `status` asked, so a node that suspected every log would have passed. It never does now. That fault pauses the nodes before the kill, so no write is torn; the other kills can still tear one |
+| `Recorder` of `bench` | As strict | It records the warm-up and later times in windows of their own, and reports the same seconds as before |
+| `SlowDiskAgent` | As strict | Only the code that writes its jar moved, to `InstrumentedCluster` |
+| `SimulatedMember` | As strict for the new protocol | Every assertion stays, and a leader with an incomplete state fails. An install can no longer abort after its start, and compaction stops at the secured index, both as in `RepairReceiver` and `LogRetention`. A member that repairs a lost disk counts as faulty until it is complete, as the guarantees state |
+
+`ClusterClockTest.returnsToTheReferenceAfterItsRawClockHasRunFast` required a lower bound to fall, which was unsafe. Its successor requires the node to stay unsynchronized until the reference has passed that bound.
+
+`HealthReportTest.countsNoLeaderWithHungDisk` looked for the leader at a fixed time, which can fall into a transfer that then times out. It now waits until a leader serves, with unchanged assertions.

@@ -89,6 +89,38 @@ class ClockErrorTest extends ScriptedClusterFixture {
     keys.forEach(this::assertCurrentCommitVersion);
   }
 
+  /** No message tells this from a loss on the other nodes, so the cluster time follows it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700, 1400})
+  void commitsInOrderWhileOneRawClockRunsFast(int delayMillis) {
+    Machine machine = cluster.findLeader(1).orElseThrow().getMachine();
+    machine.setClockOffsetMicros(-300_000);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(4000 + delayMillis));
+    List<Database> sessions =
+        List.of(
+            database,
+            cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT)));
+    List<Long> versions = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      cluster.getScheduler().advanceTime(Duration.ofMillis(12));
+      machine.advanceClocks(1000);
+      if (commitPut(sessions.get(step % 2).beginTransaction(), keys.get(step % 2))
+          instanceof CommitResult.Committed committed) {
+        versions.add(committed.version());
+      }
+    }
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+
+    assertThat(versions).isSorted().hasSizeGreaterThan(270);
+    assertThat(cluster.getNodes()).noneMatch(SimulatedNode::isLeadingWithTimeInDoubt);
+    assertThat(commitPut(database.beginTransaction(), key))
+        .isInstanceOfSatisfying(
+            CommitResult.Committed.class,
+            result ->
+                assertThat(result.version() - getTrueMicros())
+                    .isBetween(0L, 300_000 + 2 * Limits.MAX_TIME_UNCERTAINTY_MICROS));
+  }
+
   @ParameterizedTest
   @EnumSource
   void keepsVersionsCurrentAfterInvalidToken(TokenUse use) {

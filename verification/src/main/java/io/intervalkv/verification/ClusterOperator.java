@@ -1,6 +1,5 @@
 package io.intervalkv.verification;
 
-import java.util.Objects;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.localcluster.Polling;
@@ -10,6 +9,7 @@ import io.intervalkv.verification.load.Load;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
@@ -76,11 +76,12 @@ final class ClusterOperator {
     waitUntil(
         "nodes did not synchronize with the cluster time",
         SYNCHRONIZATION_TIMEOUT,
-        () -> getStatus().nodes().stream()
-            .map(ClusterStatus.NodeReport::status)
-            .filter(Objects::nonNull)
-            .flatMap(status -> status.loops().stream())
-            .allMatch(loop -> loop.timeUncertaintyMicros() > 0));
+        () ->
+            getStatus().nodes().stream()
+                .map(ClusterStatus.NodeReport::status)
+                .filter(Objects::nonNull)
+                .flatMap(status -> status.loops().stream())
+                .allMatch(loop -> loop.timeUncertaintyMicros() > 0));
   }
 
   void waitUntil(String failureMessage, BooleanSupplier condition) {

@@ -1,12 +1,12 @@
 package io.intervalkv.verification.check;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.intervalkv.verification.history.Event;
 import io.intervalkv.verification.history.Event.TimeDoubt;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The order of each attempt after those that were acknowledged to any session before it began. An
@@ -53,11 +53,20 @@ final class RealTimeOrder {
 
   private static void limitExemptions(History history, List<TimeDoubt> doubts, Findings findings) {
     TreeMap<Long, Boolean> hasFaultByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, false));
-    history.getEvents(Event.Fault.class).forEach(fault -> hasFaultByTime.put(fault.beginNanos(), true));
-    history.getEvents(Event.Repair.class).forEach(repair -> hasFaultByTime.put(repair.timeNanos(), false));
+    history
+        .getEvents(Event.Fault.class)
+        .forEach(fault -> hasFaultByTime.put(fault.beginNanos(), true));
+    history
+        .getEvents(Event.Repair.class)
+        .forEach(repair -> hasFaultByTime.put(repair.timeNanos(), false));
     List<ResolvedAttempt> attempts =
         history.getAttempts().stream()
-            .filter(resolved -> !hasFaultByTime.headMap(resolved.attempt.endNanos(), true).lastEntry().getValue())
+            .filter(
+                resolved ->
+                    !hasFaultByTime
+                        .headMap(resolved.attempt.endNanos(), true)
+                        .lastEntry()
+                        .getValue())
             .toList();
     long exemptCount = attempts.stream().filter(resolved -> isExempt(resolved, doubts)).count();
     findings.addCount("real_time_exempt_without_fault_count", exemptCount);

@@ -32,7 +32,8 @@ class RealTimeOrderTest {
   /** The three attempts end at 5002, 5013 and 5030 ms. */
   @ParameterizedTest
   @CsvSource({"0, 0, true", "5020, 0, false", "0, 4000, true", "0, 6000, false"})
-  void reportsAGapIfMostAttemptsOutsideFaultsAreExempt(long doubtBeginMillis, long repairMillis, boolean isGap) {
+  void reportsAGapIfMostAttemptsOutsideFaultsAreExempt(
+      long doubtBeginMillis, long repairMillis, boolean isGap) {
     addMissingParcel(5000);
     record.addEvent(new Event.TimeDoubt(doubtBeginMillis * MILLISECOND_NANOS, Long.MAX_VALUE));
     if (repairMillis > 0) {
@@ -40,7 +41,9 @@ class RealTimeOrderTest {
       record.addEvent(new Event.Repair(repairMillis * MILLISECOND_NANOS));
     }
 
-    assertThat(record.checkRecord().gaps()).filteredOn(gap -> gap.contains("exempt")).hasSize(isGap ? 1 : 0);
+    assertThat(record.checkRecord().gaps())
+        .filteredOn(gap -> gap.contains("exempt"))
+        .hasSize(isGap ? 1 : 0);
   }
 
   @Test
