@@ -42,6 +42,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- One test JVM per 5 cores, and at least one: tests of real clusters need idle cores. -->
     <forkCount>0.2C</forkCount>
+    <!-- bin/intervalkv and bin/release set the hash of the sources. -->
+    <intervalkv.sourceHash>unhashed</intervalkv.sourceHash>
+    <intervalkv.build>${project.version}+${intervalkv.sourceHash}</intervalkv.build>
     <!-- Only a module that overrides this may depend on a tool. -->
     <intervalkv.isTool>false</intervalkv.isTool>
     <!-- The modules whose types applications use override this. -->

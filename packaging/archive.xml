@@ -7,7 +7,7 @@
   </formats>
   <dependencySets>
     <dependencySet>
-      <outputDirectory>lib/${project.version}/tools</outputDirectory>
+      <outputDirectory>lib/${intervalkv.build}/tools</outputDirectory>
       <useTransitiveFiltering>true</useTransitiveFiltering>
       <excludes>
         <exclude>io.intervalkv:intervalkv-cli</exclude>
@@ -19,7 +19,7 @@
   <files>
     <file>
       <source>../cli/target/release/intervalkv-cli.jar</source>
-      <outputDirectory>lib/${project.version}</outputDirectory>
+      <outputDirectory>lib/${intervalkv.build}</outputDirectory>
     </file>
     <file>
       <source>../packaging/version</source>
@@ -41,7 +41,7 @@
   <fileSets>
     <fileSet>
       <directory>../cli/target/release/lib</directory>
-      <outputDirectory>lib/${project.version}</outputDirectory>
+      <outputDirectory>lib/${intervalkv.build}</outputDirectory>
       <fileMode>0644</fileMode>
     </fileSet>
     <fileSet>

@@ -7,6 +7,7 @@ import io.intervalkv.cli.data.OutcomeCommand;
 import io.intervalkv.cli.data.PutCommand;
 import io.intervalkv.cli.data.ScanCommand;
 import io.intervalkv.cli.node.NodeCommand;
+import io.intervalkv.cli.node.UpgradeCommand;
 import io.intervalkv.cli.output.ServiceOutput;
 import io.intervalkv.cli.server.ForegroundService;
 import io.intervalkv.cli.server.GatewayCommand;
@@ -42,6 +43,7 @@ public final class Main {
       List.of(
           ClusterCommand.class,
           NodeCommand.class,
+          UpgradeCommand.class,
           CertificatesCommand.class,
           ServerCommand.class,
           InitCommand.class,

@@ -1,14 +1,11 @@
 package io.intervalkv.cli;
 
-import java.util.ResourceBundle;
+import io.intervalkv.server.node.Build;
 import picocli.CommandLine.IVersionProvider;
 
-/** Reads the project version, which the build writes into version.properties. */
 final class VersionProvider implements IVersionProvider {
   @Override
   public String[] getVersion() {
-    return new String[] {
-      "intervalkv " + ResourceBundle.getBundle("io.intervalkv.cli.version").getString("version")
-    };
+    return new String[] {"intervalkv " + Build.RELEASE.build()};
   }
 }

@@ -9,6 +9,7 @@ import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.cluster.SimulatedOperator;
 import io.intervalkv.simulation.fault.FaultInjector;
+import io.intervalkv.simulation.fault.UpgradeScenario;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
@@ -37,6 +38,11 @@ public final class Simulation {
 
   static final long OVERLOAD_SEED_INTERVAL = 11;
 
+  /** These values select none of the seeds that the build runs without an upgrade. */
+  static final long FIRST_UPGRADE_SEED = 261;
+
+  static final long UPGRADE_SEED_INTERVAL = 15;
+
   private Simulation() {}
 
   /**
@@ -53,7 +59,11 @@ public final class Simulation {
     trace.printLine(cluster.getConfiguration()::toString);
     RuntimeException failure = null;
     try {
-      runPhases(cluster, random, hasOverload(seed));
+      runPhases(
+          cluster,
+          random,
+          hasOverload(seed),
+          hasUpgrade(seed) ? new UpgradeScenario(cluster) : null);
     } catch (RuntimeException exception) {
       failure = exception;
       trace.printLine(exception::toString);
@@ -70,13 +80,20 @@ public final class Simulation {
         && (seed - FIRST_OVERLOAD_SEED) % OVERLOAD_SEED_INTERVAL == 0;
   }
 
+  private static boolean hasUpgrade(long seed) {
+    return seed >= FIRST_UPGRADE_SEED && (seed - FIRST_UPGRADE_SEED) % UPGRADE_SEED_INTERVAL == 0;
+  }
+
   private static void checkMapsPeriodically(SimulatedCluster cluster) {
     cluster.findLatestMap();
     cluster.getScheduler().schedule(MAP_CHECK_INTERVAL_NANOS, () -> checkMapsPeriodically(cluster));
   }
 
   private static void runPhases(
-      SimulatedCluster cluster, RandomGenerator random, boolean hasOverload) {
+      SimulatedCluster cluster,
+      RandomGenerator random,
+      boolean hasOverload,
+      @Nullable UpgradeScenario upgrade) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
     FaultInjector faults = new FaultInjector(cluster);
@@ -88,7 +105,7 @@ public final class Simulation {
       scheduler.schedule(random.nextLong(MAX_START_DELAY_NANOS), node::start);
     }
     CompletableFuture<Long> _ = cluster.initializeCluster();
-    if (!Draws.drawChance(random, EARLY_FAULT_PROBABILITY)) {
+    if (!Draws.drawChance(random, EARLY_FAULT_PROBABILITY) || upgrade != null) {
       cluster.waitUntilHealthy();
     }
 
@@ -102,6 +119,9 @@ public final class Simulation {
     if (hasOverload) {
       new OverloadScenario(workload, cluster).startArrivals(faultDuration);
     }
+    if (upgrade != null) {
+      upgrade.start(faultDuration);
+    }
     scheduler.advanceTime(faultDuration);
 
     faults.stop();
@@ -109,6 +129,9 @@ public final class Simulation {
     operator.confirmDisksPeriodically(CONFIRMATION_INTERVAL);
     workload.waitForProgress();
     PlacementConvergence.waitForConvergence(cluster);
+    if (upgrade != null) {
+      upgrade.finishUpgrade();
+    }
     cluster.waitUntilHealthy();
     // Doubt exempts transactions from the check of real-time order, so it must end.
     cluster.waitUntil(

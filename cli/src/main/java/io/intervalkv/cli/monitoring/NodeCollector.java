@@ -14,6 +14,7 @@ import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.SampledLatencies;
 import io.intervalkv.server.metrics.TransactionMetrics;
+import io.intervalkv.server.node.Build;
 import io.intervalkv.transport.diagnostics.Stage;
 import io.intervalkv.transport.tls.TlsDirectory;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -83,6 +84,10 @@ final class NodeCollector {
     metrics.addGauge("node_healthy", "1 if /health succeeds.", snapshot != null ? 1 : 0);
     metrics.addGauge(
         "node_ready", "1 if /ready succeeds.", result.findReadinessError() == null ? 1 : 0);
+    metrics.addGauges(
+        "build_max_format_version",
+        "Highest format version that the build in the label supports.",
+        Map.of(Labels.of("build", Build.RELEASE.build()), Build.RELEASE.formats().maxVersion()));
     File directory = dataDirectory.toFile();
     metrics.addGauge(
         "disk_free_bytes",
@@ -132,6 +137,10 @@ final class NodeCollector {
                   EnumNames.formatName(node.state())),
               1));
     }
+    metrics.addGauge(
+        "active_format_version",
+        "Format that the cluster writes.",
+        map.getFormat().activeVersion());
     metrics.addGauge("map_epoch", "Epoch of the node's cluster map.", (double) map.getEpoch());
     metrics.addGauge(
         "shards", "Shards of the cluster, with the metadata shard.", map.listAllShards().size());

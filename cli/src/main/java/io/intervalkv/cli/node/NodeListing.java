@@ -117,7 +117,7 @@ final class NodeListing {
     return listing;
   }
 
-  private static String describeLiveness(NodeReport report) {
+  static String describeLiveness(NodeReport report) {
     if (report.status() != null) {
       return "up";
     }

@@ -22,6 +22,7 @@ final class StatusJson {
     JsonObject fields = new JsonObject();
     fields.addProperty("cluster_id", HexFormat.of().toHexDigits(status.map().getClusterId()));
     fields.addProperty("epoch", status.map().getEpoch());
+    fields.addProperty("active_format_version", status.map().getFormat().activeVersion());
     ServiceState state = ServiceState.computeState(status);
     fields.addProperty("healthy", state == ServiceState.HEALTHY);
     fields.addProperty("serving", state.isServing());
@@ -70,6 +71,7 @@ final class StatusJson {
     fields.addProperty("zone", node.zone());
     fields.addProperty("state", EnumNames.formatName(node.state()));
     fields.addProperty("down", node.isDown());
+    fields.addProperty("build", node.release().build());
     return fields;
   }
 

@@ -7,6 +7,7 @@ import io.intervalkv.client.ClusterStatus.NodeReport;
 import io.intervalkv.client.ClusterStatus.ShardHealth;
 import io.intervalkv.client.status.NodeDetails;
 import io.intervalkv.client.status.PinDetails;
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.CounterNames;
@@ -49,6 +50,7 @@ final class StatusText {
             (kind, findings) ->
                 addFindings(
                     lines, kind.isProblem ? "problem: " : "warning: ", findings, isVerbose));
+    lines.add(describeBuilds(status.map()));
     List<Long> shardSizes = status.getShardHealth().stream().map(ShardHealth::sizeBytes).toList();
     long maxShardBytes = Collections.max(shardSizes);
     if (maxShardBytes >= MIN_SHOWN_SHARD_BYTES) {
@@ -77,6 +79,18 @@ final class StatusText {
           .forEach(shard -> lines.add(describeShard(shard)));
     }
     return lines;
+  }
+
+  private static String describeBuilds(ClusterMap map) {
+    Map<String, Long> nodeCountsByBuild =
+        map.getNodes().stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> node.release().build(), TreeMap::new, Collectors.counting()));
+    return nodeCountsByBuild.entrySet().stream()
+        .map(entry -> "build %s on %d nodes".formatted(entry.getKey(), entry.getValue()))
+        .collect(
+            Collectors.joining(", ", "", ", format version " + map.getFormat().activeVersion()));
   }
 
   private static void addFindings(

@@ -1,5 +1,7 @@
 package io.intervalkv.cli.status;
 
+import io.intervalkv.protocol.codec.FormatRange;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.ClusterStatus;
@@ -52,6 +54,7 @@ class StatusTextTest {
         .containsExactly(
             "cluster 0000000000000001: healthy, 90 nodes, 300 data shards",
             "tolerated failure count 1, tolerated zone failure count 1",
+            "build unnamed on 90 nodes, format version " + FormatRange.SUPPORTED.maxVersion(),
             "zone zone0  30 of 30 nodes reachable, 301 replicas, 0 leaders",
             "zone zone1  30 of 30 nodes reachable, 301 replicas, 301 leaders",
             "zone zone2  30 of 30 nodes reachable, 301 replicas, 0 leaders");

@@ -2,6 +2,7 @@ package io.intervalkv.client.tooling;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.protocol.cluster.ClusterMap;
 import java.time.Duration;
 
 /** The operations of a session that expose wire records, and that applications must not call. */
@@ -14,6 +15,14 @@ public interface ToolAccess {
     throw new IllegalArgumentException(
         "database has the unsupported class " + database.getClass().getName());
   }
+
+  /**
+   * Starts to make {@code formatVersion} the cluster's active format, unless it is already.
+   *
+   * @return a map in which it is active or is being finalized
+   * @throws io.intervalkv.client.DatabaseException if a member is down or lacks that format
+   */
+  ClusterMap startFinalization(int formatVersion);
 
   /** Sends no request. */
   RestoreRun createRestoreRun();

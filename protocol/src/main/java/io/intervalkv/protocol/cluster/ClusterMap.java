@@ -3,6 +3,7 @@ package io.intervalkv.protocol.cluster;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,8 +18,8 @@ public final class ClusterMap implements Encodable {
   /** The Raft group that holds this map. Its hash range is empty. Data shard ids start at 1. */
   public static final int METADATA_SHARD_ID = 0;
 
-  /** Precedes the removed addresses and the epoch. Older maps have neither it nor that list. */
-  private static final long REMOVED_ADDRESSES_MARKER = 0;
+  /** Starts the encoding. Before 0.3.0 the cluster id did, which is never 0. */
+  private static final long ENCODING_MARKER = 0;
 
   private final long clusterId;
   private final long epoch;
@@ -27,6 +28,7 @@ public final class ClusterMap implements Encodable {
   private final List<NodeInfo> nodes;
   private final ShardInfo metadataShard;
   private final List<ShardInfo> dataShards;
+  private final FormatState format;
   private final long[] rangeStarts;
   private final int[] dataShardIds;
   private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
@@ -35,7 +37,7 @@ public final class ClusterMap implements Encodable {
   /** All lower ids exist. A leader checks each participant of each prepare request. */
   private final int contiguousShardCount;
 
-  /** Creates the map of a cluster from which no node was removed. */
+  /** Creates a map without removed nodes, in the highest format that all of {@code nodes} have. */
   public ClusterMap(
       long clusterId,
       long epoch,
@@ -49,7 +51,12 @@ public final class ClusterMap implements Encodable {
         List.of(),
         nodes,
         metadataShard,
-        dataShards);
+        dataShards,
+        new FormatState(
+            nodes.stream()
+                .mapToInt(node -> node.release().formats().maxVersion())
+                .min()
+                .orElse(FormatRange.NO_VERSION)));
   }
 
   /**
@@ -65,7 +72,9 @@ public final class ClusterMap implements Encodable {
       List<NodeAddress> removedAddresses,
       List<NodeInfo> nodes,
       ShardInfo metadataShard,
-      List<ShardInfo> dataShards) {
+      List<ShardInfo> dataShards,
+      FormatState format) {
+    this.format = format;
     this.clusterId = clusterId;
     this.epoch = epoch;
     this.lastNodeId = lastNodeId;
@@ -110,6 +119,10 @@ public final class ClusterMap implements Encodable {
 
   public long getEpoch() {
     return epoch;
+  }
+
+  public FormatState getFormat() {
+    return format;
   }
 
   public int getLastNodeId() {
@@ -202,39 +215,47 @@ public final class ClusterMap implements Encodable {
     return index >= 0 ? index : -index - 2;
   }
 
+  /** Includes the version of {@code writer}, because a stored map has no other record of it. */
   @Override
   public void encode(BinaryWriter writer) {
+    writer.writeLong(ENCODING_MARKER);
+    writer.writeVarLong(writer.getFormatVersion());
     writer.writeLong(clusterId);
-    if (!removedAddresses.isEmpty() || epoch == REMOVED_ADDRESSES_MARKER) {
-      writer.writeVarLong(REMOVED_ADDRESSES_MARKER);
-      writer.writeList(removedAddresses);
-    }
     writer.writeVarLong(epoch);
     writer.writeVarLong(lastNodeId);
+    writer.writeList(removedAddresses);
     writer.writeList(nodes);
     metadataShard.encode(writer);
     writer.writeList(dataShards);
+    format.encode(writer);
+  }
+
+  /** Encodes the map for a disk or a log, in the cluster's active format. */
+  public byte[] encodeInActiveFormat() {
+    return encodeToBytes(format.activeVersion());
   }
 
   public static ClusterMap decode(BinaryReader reader) {
-    long clusterId = reader.readLong();
-    long epoch = reader.readVarLong();
-    List<NodeAddress> removedAddresses = List.of();
-    if (epoch == REMOVED_ADDRESSES_MARKER) {
-      removedAddresses = reader.readList(NodeAddress::decode);
-      epoch = reader.readVarLong();
-    }
+    int outerVersion = reader.getFormatVersion();
     try {
+      long firstField = reader.readLong();
+      if (firstField != ENCODING_MARKER) {
+        return LegacyMapDecoder.decodeMap(firstField, reader);
+      }
+      reader.setFormatVersion(reader.readVarInt());
       return new ClusterMap(
-          clusterId,
-          epoch,
+          reader.readLong(),
+          reader.readVarLong(),
           reader.readVarInt(),
-          removedAddresses,
+          reader.readList(NodeAddress::decode),
           reader.readList(NodeInfo::decode),
           ShardInfo.decode(reader),
-          reader.readList(ShardInfo::decode));
+          reader.readList(ShardInfo::decode),
+          FormatState.decode(reader));
     } catch (IllegalArgumentException exception) {
       throw new MalformedDataException("invalid cluster map: " + exception.getMessage(), exception);
+    } finally {
+      reader.setFormatVersion(outerVersion);
     }
   }
 

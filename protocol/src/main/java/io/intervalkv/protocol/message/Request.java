@@ -9,6 +9,7 @@ import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -518,6 +519,44 @@ public sealed interface Request extends Encodable {
       writer.writeBoolean(isRefusing);
       writer.writeVarLong(spareBytes);
       writer.writeList(ledShards);
+    }
+  }
+
+  /**
+   * From a node whose release differs from the map's, or that confirms a finalization; answered
+   * with {@link Reply.MapReply}.
+   *
+   * @param storedEpoch that of the map in the node's data directory
+   */
+  record ReportRelease(int nodeId, Release release, long storedEpoch) implements MembershipRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(50);
+      writer.writeVarLong(nodeId);
+      release.encode(writer);
+      writer.writeVarLong(storedEpoch);
+    }
+  }
+
+  /**
+   * From an administrator; answered with a {@link Reply.MapReply} in which {@code formatVersion} is
+   * active or is being finalized.
+   */
+  record FinalizeUpgrade(int formatVersion, long nonce) implements MembershipRequest, Guarded {
+    public FinalizeUpgrade(int formatVersion) {
+      this(formatVersion, NO_NONCE);
+    }
+
+    @Override
+    public FinalizeUpgrade withNonce(long newNonce) {
+      return new FinalizeUpgrade(formatVersion, newNonce);
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(51);
+      writer.writeVarLong(formatVersion);
+      writer.writeLong(nonce);
     }
   }
 

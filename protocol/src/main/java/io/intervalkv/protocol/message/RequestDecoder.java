@@ -10,6 +10,7 @@ import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 
@@ -92,6 +93,10 @@ final class RequestDecoder {
                       new Request.ReportNode.ShardSize(
                           element.readVarInt(), element.readVarLong())));
       case 40 -> new Request.ConfirmDisk(reader.readBoolean());
+      case 50 ->
+          new Request.ReportRelease(
+              reader.readVarInt(), Release.decode(reader), reader.readVarLong());
+      case 51 -> new Request.FinalizeUpgrade(reader.readVarInt(), reader.readLong());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

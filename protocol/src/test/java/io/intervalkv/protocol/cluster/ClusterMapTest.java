@@ -3,6 +3,8 @@ package io.intervalkv.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.intervalkv.protocol.codec.BinaryReader;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,5 +53,20 @@ class ClusterMapTest {
   private static ClusterMap createMap(ShardInfo... dataShards) {
     NodeInfo node = new NodeInfo(1, new NodeAddress("a", 1), "zone1", 1);
     return new ClusterMap(1, 1, List.of(node), createShard(0, 0, 0), List.of(dataShards));
+  }
+
+  @Test
+  void decodesAMapOfAnEarlierReleaseWithUnknownReleases() {
+    byte[] bytes =
+        HexFormat.of()
+            .parseHex(
+                "c7ac3269c2ad7d40b2be7501010104686f73748526057a6f6e65310201000100000001800200000201008ef0a68b0c018002018002810200d28d9105028ef0a68b0c80808080100180020000");
+
+    ClusterMap map = ClusterMap.decode(new BinaryReader(bytes));
+
+    assertThat(map.getClusterId()).isEqualTo(0xc7ac3269c2ad7d40L);
+    assertThat(map.getDataShards()).hasSize(2);
+    assertThat(map.getFormat()).isEqualTo(new FormatState(6));
+    assertThat(map.getNode(1).release()).isEqualTo(Release.UNKNOWN);
   }
 }

@@ -14,13 +14,16 @@ import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.FormatState;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.FormatRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -59,6 +62,8 @@ public final class FrameGenerator {
                 generateList(
                     () -> new Request.ReportNode.ShardSize(generateInt(), generateLong()))),
             new Request.RaiseLoopCount(generateInt(), generateInt()),
+            new Request.ReportRelease(generateInt(), generateRelease(), generateLong()),
+            new Request.FinalizeUpgrade(generateInt(), random.nextLong()),
             new Request.ReportMove(generateInt(), generateLong(), random.nextBoolean()),
             new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),
             new Request.Prepare(
@@ -195,7 +200,8 @@ public final class FrameGenerator {
             2,
             random.nextBoolean(),
             selectConstant(NodeState.values()),
-            random.nextBoolean());
+            random.nextBoolean(),
+            generateRelease());
     List<Integer> replicas = List.of(Endpoints.createEndpoint(1, 0));
     ReplicaMove move =
         new ReplicaMove(replicas.get(0), Endpoints.createEndpoint(1, 1), random.nextBoolean());
@@ -203,11 +209,18 @@ public final class FrameGenerator {
     return new ClusterMap(
         random.nextLong(),
         generateLong(),
+        generateInt(),
+        generateList(node::address),
         List.of(node),
         new ShardInfo(ClusterMap.METADATA_SHARD_ID, HashRange.EMPTY, replicas),
         List.of(
             new ShardInfo(1, new HashRange(0, boundary), replicas, move, generateLong()),
-            new ShardInfo(2, new HashRange(boundary, HashRange.SPACE_SIZE), replicas)));
+            new ShardInfo(2, new HashRange(boundary, HashRange.SPACE_SIZE), replicas)),
+        new FormatState(generateInt(), generateLong(), generateList(this::generateInt)));
+  }
+
+  private Release generateRelease() {
+    return new Release("build" + generateInt(), new FormatRange(generateInt(), generateInt()));
   }
 
   private ReplicaStatus generateReplicaStatus() {

@@ -403,6 +403,7 @@ public final class ClusterFormation {
   private void adoptCluster(
       NodeRecord record, PolledNode sender, KnownCluster cluster, boolean isIdConfirmed) {
     String holder = "the node at " + sender.address;
+    SettingsCheck.verifyFormat(cluster.map(), localNode.release());
     SettingsCheck.verifySettings(holder, cluster, source);
     Optional<NodeInfo> member = cluster.map().findNode(localNode.address());
     if (member.isEmpty()) {

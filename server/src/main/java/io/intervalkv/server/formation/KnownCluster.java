@@ -39,7 +39,8 @@ public record KnownCluster(FoundingRecord founding, ClusterMap map) implements E
         Stream.concat(unrecordedAddresses.stream(), map.getRemovedAddresses().stream()).toList(),
         map.getNodes(),
         map.getMetadataShard(),
-        map.getDataShards());
+        map.getDataShards(),
+        map.getFormat());
   }
 
   KnownCluster withMap(ClusterMap newMap) {

@@ -1,5 +1,7 @@
 package io.intervalkv.server.formation;
 
+import io.intervalkv.protocol.cluster.FormatState;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.FileFormat;
@@ -12,7 +14,12 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stores the {@link NodeRecord} in one atomically replaced file of the node directory. */
+/**
+ * Stores the {@link NodeRecord} in one atomically replaced file of the node directory.
+ *
+ * <p>Every release reads this file first, so its version guards the whole data directory. That is
+ * the cluster's active format version, or the next one during a finalization.
+ */
 public final class NodeRecordFile implements NodeRecordStore {
   public static final String FILE_NAME = "node.meta";
   public static final String COPY_NAME = FILE_NAME + MirroredFile.COPY_SUFFIX;
@@ -23,27 +30,52 @@ public final class NodeRecordFile implements NodeRecordStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeRecordFile.class);
   private static final int MAGIC = 0x494B564E; // "IKVN"
 
-  /**
-   * Every release reads this file first, so its version guards the whole data directory. Raise it
-   * with any change to another file that earlier releases cannot read.
-   */
-  private static final FileFormat FORMAT =
-      new FileFormat(MAGIC, /* minVersion= */ 2, /* version= */ 6);
+  /** The version of release 0.1.0. */
+  private static final int MIN_VERSION = 2;
 
   private record PendingWrite(NodeRecord record, Runnable onDurable) {}
 
   private final StorageDirectory directory;
   private final BlockingExecutor executor;
+  private final FormatRange formats;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
 
-  public NodeRecordFile(StorageDirectory directory, BlockingExecutor executor) {
+  public NodeRecordFile(
+      StorageDirectory directory, BlockingExecutor executor, FormatRange formats) {
+    this.formats = formats;
     this.directory = directory;
     this.executor = executor;
   }
 
   /** Returns the record in {@code directory}, if there is one. Blocks, and modifies nothing. */
   public static Optional<NodeRecord> readRecord(StorageDirectory directory) {
-    return new MirroredFile(directory, FILE_NAME, FORMAT).readContent(NodeRecord::decode);
+    return readRecord(directory, FormatRange.SUPPORTED);
+  }
+
+  /** Reads the record as a build with {@code formats} would. */
+  public static Optional<NodeRecord> readRecord(StorageDirectory directory, FormatRange formats) {
+    FileFormat format = new FileFormat(MAGIC, MIN_VERSION, formats.maxVersion());
+    return new MirroredFile(directory, FILE_NAME, format).readContent(NodeRecord::decode);
+  }
+
+  private static FormatState getFormatState(NodeRecord record, FormatRange formats) {
+    KnownCluster cluster = record.cluster();
+    return cluster == null ? new FormatState(formats.minVersion()) : cluster.map().getFormat();
+  }
+
+  /** Returns the file with exactly the version that a build with {@code formats} writes. */
+  private static MirroredFile openFile(
+      StorageDirectory directory, NodeRecord record, FormatRange formats) {
+    FormatState state = getFormatState(record, formats);
+    int version = state.isMarkRequired(formats) ? state.getNextVersion() : state.activeVersion();
+    return new MirroredFile(directory, FILE_NAME, new FileFormat(MAGIC, version));
+  }
+
+  private static void writeRecord(
+      StorageDirectory directory, NodeRecord record, FormatRange formats) {
+    byte[] content = record.encodeToBytes(getFormatState(record, formats).activeVersion());
+    openFile(directory, record, formats)
+        .writeContent(writer -> writer.writeRawBytes(content, 0, content.length));
   }
 
   /** Like {@link #readRecord}, but a damaged record counts as absent. */
@@ -61,14 +93,14 @@ public final class NodeRecordFile implements NodeRecordStore {
    *
    * @param diskId random
    */
-  public static void recordDataLoss(StorageDirectory directory, long diskId) {
+  public static void recordDataLoss(StorageDirectory directory, long diskId, FormatRange formats) {
     NodeRecord lost = NodeRecord.createLostMember(diskId);
     NodeRecord record =
         readIntactRecord(directory)
             .filter(stored -> stored.cluster() != null)
             .map(stored -> lost.joinCluster(stored.requireCluster(), stored.nodeId()))
             .orElse(lost);
-    new MirroredFile(directory, FILE_NAME, FORMAT).writeContent(record);
+    writeRecord(directory, record, formats);
   }
 
   /**
@@ -119,7 +151,7 @@ public final class NodeRecordFile implements NodeRecordStore {
         () -> {
           // A crashed process may have renamed the file without making the rename durable.
           directory.syncDirectory();
-          Optional<NodeRecord> record = readRecord(directory);
+          Optional<NodeRecord> record = readRecord(directory, formats);
           record.ifPresent(this::rewriteOutdatedCopies);
           return record;
         },
@@ -129,9 +161,7 @@ public final class NodeRecordFile implements NodeRecordStore {
   /** Precedes the opening of logs and state stores, which earlier releases then never reach. */
   private void rewriteOutdatedCopies(NodeRecord record) {
     try {
-      FileFormat currentFormat = new FileFormat(MAGIC, FORMAT.version());
-      if (new MirroredFile(directory, FILE_NAME, currentFormat)
-          .hasEqualCopies(NodeRecord::decode)) {
+      if (openFile(directory, record, formats).hasEqualCopies(NodeRecord::decode)) {
         return;
       }
       LOGGER.warn(
@@ -139,11 +169,11 @@ public final class NodeRecordFile implements NodeRecordStore {
           directory.describeFile(FILE_NAME));
     } catch (UnknownFormatVersionException _) {
       LOGGER.info(
-          "{} is upgraded to format version {}. Earlier releases refuse this data directory",
+          "{} is rewritten in the cluster's format version {}. Releases without it refuse this data directory",
           directory.describeFile(FILE_NAME),
-          FORMAT.version());
+          getFormatState(record, formats).activeVersion());
     }
-    new MirroredFile(directory, FILE_NAME, FORMAT).writeContent(record);
+    writeRecord(directory, record, formats);
   }
 
   @Override
@@ -158,7 +188,7 @@ public final class NodeRecordFile implements NodeRecordStore {
     PendingWrite write = pendingWrites.getFirst();
     executor.submit(
         () -> {
-          new MirroredFile(directory, FILE_NAME, FORMAT).writeContent(write.record());
+          writeRecord(directory, write.record(), formats);
           return true;
         },
         _ -> {

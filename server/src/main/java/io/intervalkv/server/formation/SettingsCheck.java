@@ -1,7 +1,10 @@
 package io.intervalkv.server.formation;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.Release;
+import io.intervalkv.storage.file.UnknownFormatVersionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,8 +22,25 @@ public final class SettingsCheck {
    */
   public static void verifyRecord(NodeRecord record, ClusterSource source, NodeInfo localNode) {
     if (record.cluster() != null) {
+      verifyFormat(record.cluster().map(), localNode.release());
       verifySettings("the data directory", record.cluster(), source);
       verifyMember("the data directory", record.requireMember(), localNode);
+    }
+  }
+
+  /** Throws {@link UnknownFormatVersionException} unless {@code release} has the active format. */
+  public static void verifyFormat(ClusterMap map, Release release) {
+    int activeVersion = map.getFormat().activeVersion();
+    if (!release.formats().containsVersion(activeVersion)) {
+      throw new UnknownFormatVersionException(
+          "the cluster's format version is %d, but the build %s supports %s. %s"
+              .formatted(
+                  activeVersion,
+                  release.build(),
+                  release.formats(),
+                  activeVersion > release.formats().maxVersion()
+                      ? "Start the release that the cluster was upgraded to"
+                      : "Upgrade one release at a time, and run 'intervalkv upgrade finalize' after each"));
     }
   }
 
@@ -65,9 +85,15 @@ public final class SettingsCheck {
     }
   }
 
-  /** Ignores the loop count, which may rise. */
+  /** Ignores the loop count, which may rise, and the release. */
   static boolean hasEqualSettings(NodeInfo member, NodeInfo localNode) {
-    return member.withNodeId(0).equals(localNode.withNodeId(0).withLoopCount(member.loopCount()));
+    return member
+        .withNodeId(0)
+        .equals(
+            localNode
+                .withNodeId(0)
+                .withLoopCount(member.loopCount())
+                .withRelease(member.release()));
   }
 
   /**

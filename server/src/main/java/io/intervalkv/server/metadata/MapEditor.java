@@ -1,6 +1,7 @@
 package io.intervalkv.server.metadata;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.FormatState;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
@@ -8,6 +9,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.placement.ClusterCondition;
+import io.intervalkv.server.placement.Finalization;
 import io.intervalkv.server.placement.MapDraft;
 import io.intervalkv.server.placement.MembershipChanges;
 import io.intervalkv.server.placement.PlacementPlanner;
@@ -41,6 +43,9 @@ final class MapEditor {
 
   private static final long CONDITION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A member that fails during a finalization must not keep the others from a rollback. */
+  private static final long FINALIZATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private record PendingRequest(Request.MembershipRequest request, Responder responder) {}
 
   /**
@@ -64,7 +69,10 @@ final class MapEditor {
   /** The end of the time in which a node that is down may report back. */
   private final Map<Integer, Long> graceEndNanosByNodeId = new HashMap<>();
 
-  /** Whether one of the two fields above has changed since the start of the last plan. */
+  /** The start of the latest finalization that has exceeded its timeout, or 0. */
+  private long expiredFinalizationEpoch;
+
+  /** Whether one of the three fields above has changed since the start of the last plan. */
   private boolean hasInputChanged;
 
   /** Answers the requests of the entry in flight, if there is one. */
@@ -92,6 +100,9 @@ final class MapEditor {
     this.reports = new NodeReports(loop.getMonotonicNanos());
     loop.schedule(CONDITION_INTERVAL_NANOS, this::updateCondition);
     schedulePlan();
+    if (map.getFormat().isFinalizing()) {
+      scheduleFinalizationTimeout(map.getFormat().finalizationEpoch());
+    }
     // The map does not store when the previous leader marked a node as down.
     map.getNodes().stream()
         .filter(NodeInfo::isDown)
@@ -110,8 +121,8 @@ final class MapEditor {
     if (request instanceof Request.ReportNodeHealth report && report.isDown()) {
       startGracePeriod(report.nodeId());
     }
-    // Only a change of state can be undone: by an earlier one, or by the join of a removed node.
-    if (request instanceof Request.SetNodeState) {
+    // A late duplicate must not undo a change of state, or restart a cancelled finalization.
+    if (request instanceof Request.SetNodeState || request instanceof Request.FinalizeUpgrade) {
       nonces.recordChange(0);
     }
     waitingRequests.add(new PendingRequest(request, responder));
@@ -148,6 +159,15 @@ final class MapEditor {
         });
   }
 
+  private void scheduleFinalizationTimeout(long finalizationEpoch) {
+    loop.schedule(
+        FINALIZATION_TIMEOUT_NANOS,
+        () -> {
+          expiredFinalizationEpoch = finalizationEpoch;
+          handleInputChange();
+        });
+  }
+
   private void updateCondition() {
     ClusterCondition newCondition =
         reports.computeCondition(
@@ -180,9 +200,10 @@ final class MapEditor {
     condition = reported;
     Set<Integer> gracePeriodNodeIds = Set.copyOf(graceEndNanosByNodeId.keySet());
 
+    long expiredEpoch = expiredFinalizationEpoch;
     hasInputChanged = false;
     executor.submit(
-        () -> computePlan(base, requests, reported, gracePeriodNodeIds),
+        () -> computePlan(base, requests, reported, gracePeriodNodeIds, expiredEpoch),
         plan -> proposePlan(plan, requests));
   }
 
@@ -190,13 +211,15 @@ final class MapEditor {
       ClusterMap base,
       List<PendingRequest> requests,
       ClusterCondition reported,
-      Set<Integer> gracePeriodNodeIds) {
+      Set<Integer> gracePeriodNodeIds,
+      long expiredEpoch) {
     MapDraft draft = new MapDraft(base);
     List<Optional<String>> refusals = new ArrayList<>();
     for (PendingRequest pending : requests) {
       refusals.add(Optional.ofNullable(MembershipChanges.applyRequest(draft, pending.request)));
     }
 
+    Finalization.endFinalizationIfDue(draft, expiredEpoch);
     Set<Integer> excludedNodeIds =
         draft.listNodes().stream()
             .filter(
@@ -209,7 +232,9 @@ final class MapEditor {
         draft, settings.maxMovesPerNode(), reported.withRefusingNodes(excludedNodeIds));
     ClusterMap map = draft.buildMap();
     return new Plan(
-        map, map.getEpoch() > base.getEpoch() ? map.encodeToBytes() : EMPTY_COMMAND, refusals);
+        map,
+        map.getEpoch() > base.getEpoch() ? map.encodeInActiveFormat() : EMPTY_COMMAND,
+        refusals);
   }
 
   private void proposePlan(Plan plan, List<PendingRequest> requests) {
@@ -230,6 +255,7 @@ final class MapEditor {
       nextEpochNanos = loop.getMonotonicNanos() + settings.planInterval().toNanos();
       context.countEvent("map_epochs_committed");
       logNodeChanges(plan.map);
+      handleFormatChange(plan.map);
       committedMap = plan.map;
     }
     isBusy = false;
@@ -248,16 +274,33 @@ final class MapEditor {
     }
   }
 
+  private void handleFormatChange(ClusterMap map) {
+    FormatState previous = committedMap.getFormat();
+    FormatState format = map.getFormat();
+    if (format.finalizationEpoch() == map.getEpoch()) {
+      LOGGER.info("The finalization of format version {} starts", format.getNextVersion());
+      scheduleFinalizationTimeout(map.getEpoch());
+    } else if (format.activeVersion() > previous.activeVersion()) {
+      LOGGER.info("Format version {} is active", format.activeVersion());
+    } else if (previous.isFinalizing() && !format.isFinalizing()) {
+      context.countEvent("finalizations_cancelled");
+      LOGGER.warn(
+          "The finalization is cancelled; only the nodes {} have confirmed it",
+          previous.confirmedNodeIds());
+    }
+  }
+
   private void logNodeChanges(ClusterMap map) {
     for (NodeInfo node : map.getNodes()) {
       if (!committedMap.hasNode(node.nodeId())
           || !committedMap.getNode(node.nodeId()).equals(node)) {
         LOGGER.info(
-            "Node {} at {} is {} and {} in epoch {}",
+            "Node {} at {} is {} and {}, with the build {}, in epoch {}",
             node.nodeId(),
             node.address(),
             node.isDown() ? "down" : "up",
             node.state(),
+            node.release().build(),
             map.getEpoch());
       }
     }

@@ -33,7 +33,8 @@ public final class MetadataStateMachine implements StateMachine {
     @Override
     public void encode(BinaryWriter writer) {
       if (map != null) {
-        map.encode(writer);
+        byte[] mapBytes = map.encodeInActiveFormat();
+        writer.writeRawBytes(mapBytes, 0, mapBytes.length);
       }
       if (timeEpoch > 0) {
         writer.writeLong(timeEpoch);

@@ -3,6 +3,7 @@ package io.intervalkv.server.node;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.formation.ClusterFormation;
@@ -80,12 +81,14 @@ public final class Node {
     clock = new ClusterClock(environment::getRawNanos);
     healthMonitor =
         new HealthMonitor(config.tuning().failureDetection(), environment.getSchedulingProbe());
-    NodeInfo localNode = config.describeNode(resources.size());
+    NodeInfo localNode = config.describeNode(resources.size()).withRelease(getRelease());
     nodeId = localNode.nodeId();
     NodeEnvironment.LoopResources first = resources.getFirst();
     recordStore =
         new NodeRecordFile(
-            environment.getNodeDirectory(), first.stateExecutors().backgroundExecutor());
+            environment.getNodeDirectory(),
+            first.stateExecutors().backgroundExecutor(),
+            getRelease().formats());
     formation =
         new ClusterFormation(
             first.eventLoop(),
@@ -155,7 +158,8 @@ public final class Node {
   private void startLoops(NodeRecord joinedRecord) {
     nodeId = joinedRecord.nodeId();
     NodeEnvironment.LoopResources first = environment.getLoops().getFirst();
-    recordUpdater = new NodeRecordUpdater(recordStore, joinedRecord, this::publishMap);
+    recordUpdater =
+        new NodeRecordUpdater(recordStore, joinedRecord, getRelease(), this::publishMap);
     gossip =
         new MapGossip(
             first.eventLoop(),
@@ -261,6 +265,10 @@ public final class Node {
   /** Returns whether leaders may select versions without an upper bound of the cluster time. */
   public boolean isTimeInDoubt() {
     return clock.isUsable() && clock.getLatestMicros() == 0;
+  }
+
+  Release getRelease() {
+    return environment.getRelease();
   }
 
   int getLoopCount() {

@@ -126,11 +126,12 @@ public record NodeConfig(
   /** Returns the entry of this node in a cluster map, if it runs {@code actualLoopCount} loops. */
   public NodeInfo describeNode(int actualLoopCount) {
     return new NodeInfo(
-        cluster.findNodeId(advertisedAddress),
-        advertisedAddress,
-        zone,
-        actualLoopCount,
-        avoidsLeadership);
+            cluster.findNodeId(advertisedAddress),
+            advertisedAddress,
+            zone,
+            actualLoopCount,
+            avoidsLeadership)
+        .withRelease(Build.RELEASE);
   }
 
   public long getEngineCacheBytes() {

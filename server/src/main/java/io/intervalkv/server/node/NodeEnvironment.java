@@ -1,5 +1,6 @@
 package io.intervalkv.server.node;
 
+import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -52,6 +53,11 @@ public interface NodeEnvironment {
   Map<String, Long> getProcessCounters();
 
   SchedulingProbe getSchedulingProbe();
+
+  /** Returns the program that runs the node. The simulator runs two releases in one JVM. */
+  default Release getRelease() {
+    return Build.RELEASE;
+  }
 
   /** Returns a monotonic time whose rate no time service adjusts. Called on any loop. */
   long getRawNanos();

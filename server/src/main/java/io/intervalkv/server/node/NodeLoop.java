@@ -44,6 +44,7 @@ final class NodeLoop implements Acceptor {
   private long clusterId;
   private @Nullable ClusterMap latestMap;
   private @Nullable LoopRuntime runtime;
+  private @Nullable ReleaseReporter releaseReporter;
 
   /** Whether a peer has found the log of any loop of this node old. */
   private boolean isDiskOld;
@@ -102,6 +103,8 @@ final class NodeLoop implements Acceptor {
               scheduleContacts(runtime);
               if (Endpoints.getLoopIndex(endpoint) == 0) {
                 new LoopCountReporter(runtime, node.getLoopCount()).reportUntilCommitted();
+                releaseReporter = new ReleaseReporter(runtime, node.getRelease());
+                releaseReporter.reportUntilCommitted();
               }
               LOGGER.info(
                   "{} of cluster {} has started with {} replicas",
@@ -147,6 +150,9 @@ final class NodeLoop implements Acceptor {
     if (runtime != null) {
       runtime.updateMap(map);
       dispatcher.handleMapChange();
+    }
+    if (releaseReporter != null) {
+      releaseReporter.reportUntilCommitted();
     }
   }
 

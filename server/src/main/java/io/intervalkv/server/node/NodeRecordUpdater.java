@@ -1,8 +1,10 @@
 package io.intervalkv.server.node;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordStore;
+import io.intervalkv.server.formation.SettingsCheck;
 import java.util.function.Consumer;
 
 /**
@@ -14,10 +16,13 @@ import java.util.function.Consumer;
 final class NodeRecordUpdater {
   private final NodeRecordStore store;
   private final Consumer<NodeRecord> onMapStored;
+  private final Release release;
   private NodeRecord record;
   private boolean isStoringMap;
 
-  NodeRecordUpdater(NodeRecordStore store, NodeRecord record, Consumer<NodeRecord> onMapStored) {
+  NodeRecordUpdater(
+      NodeRecordStore store, NodeRecord record, Release release, Consumer<NodeRecord> onMapStored) {
+    this.release = release;
     this.store = store;
     this.record = record;
     this.onMapStored = onMapStored;
@@ -27,6 +32,7 @@ final class NodeRecordUpdater {
   void offerMap(ClusterMap map) {
     ClusterMap latestMap = record.requireCluster().map();
     if (map.getClusterId() == latestMap.getClusterId() && map.getEpoch() > latestMap.getEpoch()) {
+      SettingsCheck.verifyFormat(map, release);
       record = record.withMap(map);
       if (!isStoringMap) {
         storeMap();

@@ -2,6 +2,7 @@ package io.intervalkv.server.placement;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.FormatState;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
@@ -22,10 +23,12 @@ public final class MapDraft {
   private final Map<Integer, ShardInfo> shards = new LinkedHashMap<>();
   private final List<NodeAddress> removedAddresses;
   private int lastNodeId;
+  private FormatState format;
   private boolean isChanged;
 
   public MapDraft(ClusterMap base) {
     this.base = base;
+    this.format = base.getFormat();
     this.lastNodeId = base.getLastNodeId();
     this.removedAddresses = new ArrayList<>(base.getRemovedAddresses());
     base.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
@@ -40,12 +43,27 @@ public final class MapDraft {
     List<ShardInfo> allShards = listShards();
     return new ClusterMap(
         base.getClusterId(),
-        base.getEpoch() + 1,
+        getEpoch(),
         lastNodeId,
         removedAddresses,
         listNodes(),
         allShards.getFirst(),
-        allShards.subList(1, allShards.size()));
+        allShards.subList(1, allShards.size()),
+        format);
+  }
+
+  /** Returns the epoch that the map has if anything changes. */
+  long getEpoch() {
+    return base.getEpoch() + 1;
+  }
+
+  FormatState getFormat() {
+    return format;
+  }
+
+  void setFormat(FormatState newFormat) {
+    isChanged |= !newFormat.equals(format);
+    format = newFormat;
   }
 
   public List<NodeInfo> listNodes() {

@@ -34,6 +34,10 @@ public final class MembershipChanges {
       case Request.RaiseLoopCount change -> {
         return raiseLoopCount(draft, change.nodeId(), change.loopCount());
       }
+      case Request.ReportRelease report -> Finalization.recordRelease(draft, report);
+      case Request.FinalizeUpgrade upgrade -> {
+        return Finalization.startFinalization(draft, upgrade.formatVersion());
+      }
       case Request.ReportMove report -> {
         ShardInfo shard = draft.findShard(report.shardId());
         if (shard != null && shard.move() != null && shard.generation() == report.generation()) {
@@ -52,7 +56,9 @@ public final class MembershipChanges {
 
   private static @Nullable String addNode(MapDraft draft, NodeInfo node) {
     String error = findLoopCountError(node.loopCount());
+    // A node that lacks the active format learns that from the map in the reply.
     if (error == null
+        && node.release().formats().containsVersion(draft.getFormat().activeVersion())
         && draft.listNodes().stream()
             .noneMatch(member -> member.address().equals(node.address()))) {
       draft.addNode(node);

@@ -53,6 +53,7 @@ public final class AccessPolicy {
           Request.ListNodes _,
           Request.ConfirmDisk _,
           Request.UpdateRestore _,
+          Request.FinalizeUpgrade _,
           Request.SetNodeState _ ->
           AccessRole.ADMINISTRATOR;
       case Request.ReportResolved _,
@@ -60,6 +61,7 @@ public final class AccessPolicy {
           Request.AddNode _,
           Request.ReportNodeHealth _,
           Request.ReportNode _,
+          Request.ReportRelease _,
           Request.RaiseLoopCount _,
           Request.ReportMove _ ->
           AccessRole.NODE;

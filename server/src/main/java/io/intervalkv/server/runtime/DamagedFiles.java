@@ -1,5 +1,6 @@
 package io.intervalkv.server.runtime;
 
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.storage.file.StorageDirectory;
@@ -55,7 +56,7 @@ final class DamagedFiles {
       }
       staging.syncDirectory();
       root.syncDirectory();
-      NodeRecordFile.recordDataLoss(root, new SecureRandom().nextLong());
+      NodeRecordFile.recordDataLoss(root, new SecureRandom().nextLong(), FormatRange.SUPPORTED);
       directory.createLoopDirectories(
           record
               .filter(stored -> stored.cluster() != null)

@@ -155,7 +155,8 @@ class ClusterFormationTest {
             /* removedAddresses= */ List.of(),
             twoNodes.getNodes(),
             twoNodes.getMetadataShard(),
-            twoNodes.getDataShards());
+            twoNodes.getDataShards(),
+            twoNodes.getFormat());
 
     NodeRecord record = disks.get(1).withMap(mapWithoutRemovedAddresses);
 

@@ -26,6 +26,8 @@ public class MetadataCommandFuzzTest {
     fuzzerTestOneInput(input);
     if (description.startsWith("valid")) {
       assertThat(decodeInput(new BinaryReader(input)).encodeToBytes()).isEqualTo(input);
+    } else if (description.endsWith("of an earlier release")) {
+      assertThat(MetadataStateMachine.Content.decode(input).map().getDataShards()).hasSize(2);
     }
   }
 }

@@ -109,6 +109,7 @@ class AccessPolicyTest {
           Request.ConfirmDisk _,
           Request.ListUndecided _,
           Request.UpdateRestore _,
+          Request.FinalizeUpgrade _,
           Request.SetNodeState _ ->
           List.of(ADMINISTRATOR, NODE);
       default -> List.of(NODE);

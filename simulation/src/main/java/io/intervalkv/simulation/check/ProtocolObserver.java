@@ -148,7 +148,8 @@ public final class ProtocolObserver {
     if (reply instanceof Reply.Failure failure) {
       trace.addCount("reply.failure." + failure.code(), 1);
       if (failure.code() == ErrorCode.INVALID_REQUEST
-          && !(frame.request() instanceof Request.SetNodeState)) {
+          && !(frame.request() instanceof Request.SetNodeState)
+ && !(frame.request() instanceof Request.FinalizeUpgrade)) {
         throw new SimulationFailure(
             "shard %d refused %s: %s"
                 .formatted(frame.shardId(), frame.request(), failure.message()));

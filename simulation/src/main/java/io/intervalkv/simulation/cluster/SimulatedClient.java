@@ -9,7 +9,6 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Machine;
-import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulatedEventLoop;
 import io.intervalkv.simulation.runtime.SimulatedProcess;
 import io.intervalkv.transport.routing.NonceRetry;
@@ -28,9 +27,9 @@ public final class SimulatedClient {
   private final ConnectString connectString;
 
   SimulatedClient(
-      int clientId, Scheduler scheduler, SimulatedNetwork network, ConnectString connectString) {
+      int clientId, Machine machine, SimulatedNetwork network, ConnectString connectString) {
     this.clientId = clientId;
-    this.process = new SimulatedProcess(new Machine("client" + clientId, scheduler), 1);
+    this.process = new SimulatedProcess(machine, 1);
     this.network = network;
     this.connectString = connectString;
     network.attachProcess(process);

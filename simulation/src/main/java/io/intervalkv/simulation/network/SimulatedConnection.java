@@ -3,6 +3,7 @@ package io.intervalkv.simulation.network;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -52,6 +53,7 @@ final class SimulatedConnection implements Connection {
   private @Nullable SimulatedConnection peer;
   private @Nullable ConnectionListener listener;
   private final @Nullable PacedWrites pacedWrites;
+  private int formatVersion = FormatRange.NO_VERSION;
   private int pendingRequestCount;
   private long inFlightBytes;
   private boolean isClosed;
@@ -76,10 +78,13 @@ final class SimulatedConnection implements Connection {
     if (isClosed || !loop.getProcess().isRunning()) {
       return;
     }
-    byte[] bytes = message.encodeToBytes();
     if (peer == null) {
-      sendsBeforeHandshake.add(() -> transmitBytes(bytes, message));
-    } else if (pacedWrites != null) {
+      FormatRange.Encodings encodings = getFormats().encodeInAllVersions(message);
+      sendsBeforeHandshake.add(() -> transmitBytes(encodings.getBytes(formatVersion), message));
+      return;
+    }
+    byte[] bytes = message.encodeToBytes(formatVersion);
+    if (pacedWrites != null) {
       pacedWrites.addWrite(
           () -> {
             if (!isClosed) {
@@ -126,7 +131,13 @@ final class SimulatedConnection implements Connection {
     return isClosed;
   }
 
+  private FormatRange getFormats() {
+    return loop.getProcess().getRelease().formats();
+  }
+
   void connectTo(SimulatedConnection accepted) {
+    formatVersion = getFormats().negotiateVersion(accepted.getFormats());
+    accepted.formatVersion = formatVersion;
     peer = accepted;
     accepted.peer = this;
     for (Runnable send : sendsBeforeHandshake) {
@@ -196,11 +207,11 @@ final class SimulatedConnection implements Connection {
     RequestFrame request = null;
     Reply reply = null;
     if (purpose == Handshake.Purpose.REQUESTS && isInitiator) {
-      request = RequestFrame.decode(new BinaryReader(bytes));
+      request = RequestFrame.decode(new BinaryReader(bytes, formatVersion));
       sentRequests.put(request.requestId(), request);
       addPendingRequests(request.requestId() == 0 ? 0 : 1);
     } else if (purpose == Handshake.Purpose.REQUESTS) {
-      ReplyFrame replyFrame = ReplyFrame.decode(new BinaryReader(bytes));
+      ReplyFrame replyFrame = ReplyFrame.decode(new BinaryReader(bytes, formatVersion));
       request = getPeer().sentRequests.get(replyFrame.requestId());
       reply = replyFrame.reply();
     }
@@ -274,7 +285,8 @@ final class SimulatedConnection implements Connection {
     for (Frame frame : frames) {
       if (!isClosed) {
         scheduler.getTrace().printLine(() -> "receive " + peer + " " + frame);
-        Objects.requireNonNull(listener).handleFrame(new BinaryReader(frame.bytes()));
+        Objects.requireNonNull(listener)
+            .handleFrame(new BinaryReader(frame.bytes(), formatVersion));
       }
     }
   }

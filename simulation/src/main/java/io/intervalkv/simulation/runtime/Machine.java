@@ -1,5 +1,6 @@
 package io.intervalkv.simulation.runtime;
 
+import io.intervalkv.protocol.cluster.Release;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +22,7 @@ public final class Machine {
   private long replicationNanosPerByte;
   private long stateWriteDelayNanos;
   private boolean isPowered = true;
+  private Release release = Releases.DEFAULT;
 
   public Machine(String name, Scheduler scheduler) {
     this.name = name;
@@ -29,6 +31,15 @@ public final class Machine {
 
   public Scheduler getScheduler() {
     return scheduler;
+  }
+
+  /** Returns the program of the next process. */
+  public Release getRelease() {
+    return release;
+  }
+
+  public void installRelease(Release newRelease) {
+    release = newRelease;
   }
 
   public long getWallClockMicros() {

@@ -1,5 +1,6 @@
 package io.intervalkv.simulation.runtime;
 
+import io.intervalkv.protocol.cluster.Release;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.random.RandomGenerator;
 /** One run of a program on a {@link Machine}. None of its tasks runs after it has stopped. */
 public final class SimulatedProcess {
   private final Machine machine;
+  private final Release release;
   private final List<SimulatedEventLoop> loops = new ArrayList<>();
   private final List<Runnable> stopListeners = new ArrayList<>();
   private final List<Object> roots = new ArrayList<>();
@@ -29,6 +31,7 @@ public final class SimulatedProcess {
    */
   public SimulatedProcess(Machine machine, int loopCount, Supplier<RandomGenerator> generators) {
     this.machine = machine;
+    this.release = machine.getRelease();
     long originNanos = generators.get().nextLong(1, 1L << 50);
     for (int loopIndex = 0; loopIndex < loopCount; loopIndex++) {
       loops.add(new SimulatedEventLoop(this, loopIndex, originNanos, generators.get()));
@@ -37,6 +40,10 @@ public final class SimulatedProcess {
 
   public Machine getMachine() {
     return machine;
+  }
+
+  public Release getRelease() {
+    return release;
   }
 
   public List<SimulatedEventLoop> getLoops() {

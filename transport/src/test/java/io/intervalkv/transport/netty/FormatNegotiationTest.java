@@ -92,7 +92,7 @@ class FormatNegotiationTest {
   private NettyEventLoop startLoop(FormatRange formats) {
     LoopGroup group = new LoopGroup(WriteScheduler.MIN_DELAY_NANOS, formats);
     NettyEventLoop loop = new NettyEventLoop(group, "test", true, null, events::add);
-    resources.push(loop::close);
+    resources.push(loop);
     return loop;
   }
 

@@ -3,10 +3,16 @@ package io.intervalkv.transport.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.RequestOrigin;
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
@@ -101,6 +107,29 @@ class ForwardedConnectionTest {
 
     loop.advanceMillis(3000);
     assertThat(route.forwardThreshold(0)).isZero();
+  }
+
+  @Test
+  void convertsAReplyIntoTheFormatOfTheSession() {
+    Route route = new Route().connectNode();
+    int sessionVersion = FormatRange.SUPPORTED.minVersion();
+    List<Integer> replicas = List.of(Endpoints.createEndpoint(1, 0));
+    // A map has the version of its encoding.
+    ClusterMap map =
+        new ClusterMap(
+            1,
+            1,
+            List.of(new NodeInfo(1, new NodeAddress("node1", 7400), "zone", 1)),
+            new ShardInfo(0, HashRange.EMPTY, replicas),
+            List.of(new ShardInfo(1, new HashRange(0, HashRange.SPACE_SIZE), replicas)));
+    ReplyFrame frame = new ReplyFrame(1, 1, 300, 3, 0, true, new Reply.MapReply(map));
+    byte[] nodeBytes = frame.encodeToBytes(sessionVersion + 1);
+
+    route.nodeListener.handleFrame(new BinaryReader(nodeBytes, sessionVersion + 1));
+
+    assertThat(route.session.lastFrame)
+        .isEqualTo(frame.encodeToBytes(sessionVersion))
+        .isNotEqualTo(nodeBytes);
   }
 
   private final class Route {

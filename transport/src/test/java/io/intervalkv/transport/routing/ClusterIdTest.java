@@ -259,7 +259,8 @@ class ClusterIdTest {
             isAddressRecorded ? List.of(new NodeAddress("node", 2)) : List.of(),
             map.getNodes(),
             map.getMetadataShard(),
-            map.getDataShards());
+            map.getDataShards(),
+            map.getFormat());
   }
 
   private void moveToOtherCluster(int nodeId) {

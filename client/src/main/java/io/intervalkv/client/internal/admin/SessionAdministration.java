@@ -50,10 +50,18 @@ public final class SessionAdministration implements Administration, ToolAccess {
   @Override
   public ClusterMap setNodeState(int nodeId, NodeState state) {
     Request request = new Request.SetNodeState(nodeId, state);
-    return awaitOperation(result -> sendNodeState(request, result));
+    return awaitOperation(
+        result -> sendMapChange(request, "the change of the node's state", result));
   }
 
-  private void sendNodeState(Request request, CompletableFuture<ClusterMap> result) {
+  @Override
+  public ClusterMap startFinalization(int formatVersion) {
+    Request request = new Request.FinalizeUpgrade(formatVersion);
+    return awaitOperation(result -> sendMapChange(request, "the finalization", result));
+  }
+
+  private void sendMapChange(
+      Request request, String description, CompletableFuture<ClusterMap> result) {
     int shardId = ClusterMap.METADATA_SHARD_ID;
     ReplyHandler handler =
         ReplyHandler.of(
@@ -71,8 +79,7 @@ public final class SessionAdministration implements Administration, ToolAccess {
             },
             error ->
                 result.completeExceptionally(
-                    session.createTimeoutException(
-                        "the change of the node's state", shardId, error)));
+                    session.createTimeoutException(description, shardId, error)));
     NonceRetry.sendRequest(
         session.getRouter(), shardId, request, session.computeDeadlineNanos(), handler);
   }

@@ -32,6 +32,7 @@ public final class CommandLog {
   private @Nullable Batch openBatch;
   private Batch lastBatch;
   private long proposedBytes;
+  private int formatVersion;
 
   /** That of the last applied batch, which predicts that of the next. */
   private int lastCallbackCount;
@@ -79,7 +80,12 @@ public final class CommandLog {
   }
 
   public CommandLog(
-      ProposalScheduler scheduler, Proposer proposer, ShardState store, long appliedIndex) {
+      ProposalScheduler scheduler,
+      Proposer proposer,
+      ShardState store,
+      long appliedIndex,
+      int formatVersion) {
+    this.formatVersion = formatVersion;
     this.scheduler = scheduler;
     this.proposer = proposer;
     this.store = store;
@@ -98,6 +104,20 @@ public final class CommandLog {
    */
   public Batch getLastBatch() {
     return lastBatch;
+  }
+
+  /** Returns the latest format that the next command may have. */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Logs the cluster's {@code activeVersion}, unless the log has it already. */
+  public void raiseFormatVersion(int activeVersion) {
+    if (activeVersion > formatVersion) {
+      appendCommand(new ShardCommand.SetFormatVersion(activeVersion));
+      formatVersion = activeVersion;
+      writer.setFormatVersion(formatVersion);
+    }
   }
 
   public Batch appendCommand(ShardCommand command) {
@@ -150,6 +170,7 @@ public final class CommandLog {
     if (openBatch == null) {
       openBatch = new Batch();
       lastBatch = openBatch;
+      writer.setFormatVersion(formatVersion);
       scheduler.addProposal(this::proposeOpenBatch);
     }
     return openBatch;

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.metadata.WatermarkTree;
 import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.concurrency.CommandLog;
 import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.shard.replicated.EarlyCollection;
 import io.intervalkv.server.shard.replicated.LoggedBounds;
@@ -30,6 +31,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   private final ShardSettings settings;
   private final int shardId;
   private final ShardStateMachine stateMachine;
+  private final CommandLog log;
   private final VersionBounds bounds;
   private final PinTable pins;
   private final RetentionClockDriver retentionClock;
@@ -50,6 +52,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
       ShardSettings settings,
       int shardId,
       ShardStateMachine stateMachine,
+      CommandLog log,
       VersionBounds bounds,
       PinTable pins,
       RetentionClockDriver retentionClock) {
@@ -58,6 +61,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     this.settings = settings;
     this.shardId = shardId;
     this.stateMachine = stateMachine;
+    this.log = log;
     this.bounds = bounds;
     this.pins = pins;
     this.retentionClock = retentionClock;
@@ -65,8 +69,9 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     this.intervalNanos = settings.maintenanceInterval().toNanos();
   }
 
-  /** Logs the bounds now, and again within one interval after each commit. */
+  /** Logs the bounds and a new active format now, and again within one interval of each commit. */
   void logBounds() {
+    log.raiseFormatVersion(loopContext.getClusterMap().getFormat().activeVersion());
     long nowMicros = loopContext.getPastClusterMicros();
     long gcVersion = advanceVoteFloor(nowMicros);
 

@@ -92,7 +92,8 @@ final class ShardLeader implements LeaderService {
               return proposer.propose(payload);
             },
             store,
-            stateMachine.getLastCommandIndex());
+            stateMachine.getLastCommandIndex(),
+            stateMachine.getFormatVersion());
     this.bounds = new VersionBounds(context, log, settings, stateMachine);
     AttemptTable attempts = new AttemptTable(context, store, stateMachine, log, bounds, settings);
     RangeTable ranges = new RangeTable(eventLoop, attempts, log.getInheritedBatch(), maxVersion);
@@ -141,7 +142,7 @@ final class ShardLeader implements LeaderService {
     checker = new RequestChecker(context, shard, log, bounds, pins);
     retention =
         new RetentionService(
-            context, term, settings, shardId, stateMachine, bounds, pins, retentionClock);
+            context, term, settings, shardId, stateMachine, log, bounds, pins, retentionClock);
     idempotencyExpiry =
         new IdempotencyExpiry(
             context, term, settings, shardId, store, stateMachine, this::handleRequest);

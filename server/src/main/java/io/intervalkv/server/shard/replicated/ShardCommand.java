@@ -44,6 +44,7 @@ public sealed interface ShardCommand extends Encodable {
   int SET_ELAPSED_TIME_TAG = 17;
   int SET_EXPIRY_LIMITS_TAG = 18;
   int INDEXED_ACCEPT_TAG = 19;
+  int SET_FORMAT_VERSION_TAG = 30;
 
   /**
    * A write that takes effect if its transaction commits.
@@ -478,6 +479,15 @@ public sealed interface ShardCommand extends Encodable {
     }
   }
 
+  /** Precedes the first command of a later format, and stops a replica whose build lacks it. */
+  record SetFormatVersion(int formatVersion) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(SET_FORMAT_VERSION_TAG);
+      writer.writeVarLong(formatVersion);
+    }
+  }
+
   static ShardCommand decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -503,6 +513,7 @@ public sealed interface ShardCommand extends Encodable {
       case SET_ELAPSED_TIME_TAG -> new SetElapsedTime(reader.readLong());
       case SET_EXPIRY_LIMITS_TAG -> new SetExpiryLimits(RetentionClock.ExpiryLimits.decode(reader));
       case SET_EARLY_COLLECTION_TAG -> new SetEarlyCollection(EarlyCollection.decode(reader));
+      case SET_FORMAT_VERSION_TAG -> new SetFormatVersion(reader.readVarInt());
       default -> throw new MalformedDataException("unknown shard command type " + type);
     };
   }

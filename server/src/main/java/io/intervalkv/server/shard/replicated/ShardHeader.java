@@ -3,6 +3,7 @@ package io.intervalkv.server.shard.replicated;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.RestoreRecord;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.List;
  * @param maxVersion the maximum of all commit versions and read barriers in the log
  * @param outcomeCreationTimes contains the creation time of each id that has a stored outcome. It
  *     must not be modified, because another thread encodes the header.
+ * @param formatVersion that of the last {@link ShardCommand.SetFormatVersion}, if there was one
  */
 record ShardHeader(
     long maxVersion,
@@ -23,7 +25,8 @@ record ShardHeader(
     RetentionClock retentionClock,
     List<SnapshotPin> pins,
     EarlyCollection earlyCollection,
-    RestoreRecord restore)
+    RestoreRecord restore,
+    int formatVersion)
     implements Encodable {
   static final ShardHeader INITIAL =
       new ShardHeader(
@@ -33,11 +36,13 @@ record ShardHeader(
           RetentionClock.INITIAL,
           List.of(),
           EarlyCollection.NONE,
-          RestoreRecord.INITIAL);
+          RestoreRecord.INITIAL,
+          FormatRange.NO_VERSION);
 
   private static final int RESTORE_TAG = 1;
   private static final int EARLY_COLLECTION_TAG = 2;
   private static final int RETENTION_CLOCK_TAG = 4;
+  private static final int FORMAT_VERSION_TAG = 10;
 
   @Override
   public void encode(BinaryWriter writer) {
@@ -45,6 +50,10 @@ record ShardHeader(
     outcomeCreationTimes.encode(writer);
     bounds.encode(writer);
     writer.writeList(pins);
+    if (formatVersion != FormatRange.NO_VERSION) {
+      writer.writeByte(FORMAT_VERSION_TAG);
+      writer.writeVarLong(formatVersion);
+    }
     if (restore.sequenceNumber() > 0) {
       writer.writeByte(RESTORE_TAG);
       restore.encode(writer);
@@ -67,9 +76,11 @@ record ShardHeader(
     RestoreRecord restore = INITIAL.restore;
     RetentionClock retentionClock = INITIAL.retentionClock;
     EarlyCollection earlyCollection = INITIAL.earlyCollection;
+    int formatVersion = INITIAL.formatVersion;
     while (reader.hasRemaining()) {
       int tag = reader.readByte();
       switch (tag) {
+        case FORMAT_VERSION_TAG -> formatVersion = reader.readVarInt();
         case RESTORE_TAG -> restore = RestoreRecord.decode(reader);
         case EARLY_COLLECTION_TAG -> earlyCollection = EarlyCollection.decode(reader);
         case RETENTION_CLOCK_TAG -> retentionClock = RetentionClock.decode(reader);
@@ -77,6 +88,13 @@ record ShardHeader(
       }
     }
     return new ShardHeader(
-        maxVersion, outcomeCreationTimes, bounds, retentionClock, pins, earlyCollection, restore);
+        maxVersion,
+        outcomeCreationTimes,
+        bounds,
+        retentionClock,
+        pins,
+        earlyCollection,
+        restore,
+        formatVersion);
   }
 }
