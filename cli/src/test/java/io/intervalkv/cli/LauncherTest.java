@@ -27,7 +27,12 @@ class LauncherTest {
   void createProject() throws IOException {
     project = directory.resolve("a project");
     for (String script :
-        List.of("bin/intervalkv", "bin/test", "bin/lib/jdk.sh", "bin/lib/maven.sh", "bin/lib/memory.sh")) {
+        List.of(
+            "bin/intervalkv",
+            "bin/test",
+            "bin/lib/jdk.sh",
+            "bin/lib/maven.sh",
+            "bin/lib/memory.sh")) {
       writeExecutable(
           project.resolve(script), Files.readString(Commands.PROJECT_ROOT.resolve(script)));
     }

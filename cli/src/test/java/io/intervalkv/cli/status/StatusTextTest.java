@@ -1,7 +1,5 @@
 package io.intervalkv.cli.status;
 
-import io.intervalkv.protocol.codec.FormatRange;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.ClusterStatus;
@@ -16,6 +14,7 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.FormatRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -4,7 +4,6 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.FormatRange;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The program that a node runs.

@@ -227,7 +227,7 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
     applyEntry(uncommittedEntries.remove());
   }
 
-  private void applyEntry(byte[] payload) {
+  void applyEntry(byte[] payload) {
     committedEntries.add(payload);
     stateMachine.applyCommand(++appliedIndex, payload);
     state.markApplied(new LogPosition(appliedIndex, 1), MEMBERSHIP);

@@ -15,8 +15,10 @@ import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.replicated.ShardCommand;
 import io.intervalkv.server.shard.replicated.SnapshotPin;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -166,9 +168,16 @@ class ShardRetentionTest {
 
   @Test
   void expiresAPinOfTheFirstReleaseAtItsClusterTime() {
-    SnapshotPin pin = new SnapshotPin(1, 2, 5000);
-    assertThat(pin.isLive(4999, 9000)).isTrue();
-    assertThat(pin.isLive(5000, 0)).isFalse();
+    long nowMicros = shard.getClusterMicros();
+    SnapshotPin pin = new SnapshotPin(1, nowMicros, nowMicros + 5_000_000);
+    shard.stopLeading();
+    shard.applyEntry(new ShardCommand.SetPins(List.of(pin)).encodeToBytes());
+    shard.startLeading();
+
+    shard.advanceMillis(4999);
+    assertThat(shard.getStateMachine().listPins()).hasSize(1);
+    shard.advanceMillis(1);
+    assertThat(shard.getStateMachine().listPins()).isEmpty();
   }
 
   @Test

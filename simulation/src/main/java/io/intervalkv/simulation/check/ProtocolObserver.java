@@ -149,7 +149,7 @@ public final class ProtocolObserver {
       trace.addCount("reply.failure." + failure.code(), 1);
       if (failure.code() == ErrorCode.INVALID_REQUEST
           && !(frame.request() instanceof Request.SetNodeState)
- && !(frame.request() instanceof Request.FinalizeUpgrade)) {
+          && !(frame.request() instanceof Request.FinalizeUpgrade)) {
         throw new SimulationFailure(
             "shard %d refused %s: %s"
                 .formatted(frame.shardId(), frame.request(), failure.message()));

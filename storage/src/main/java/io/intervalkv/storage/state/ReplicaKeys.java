@@ -24,7 +24,7 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
   static final int VOTE = 4;
   static final int GC_QUEUE = 5;
 
-  /** A deleted range of format version 4. No read trusts it, and a probe replaces it. */
+  /** A deleted range of format version 4. No read trusts it, and its migration replaces it. */
   static final int RANGE_HINT = 6;
 
   static final int DELETED_RANGE = 7;

@@ -39,7 +39,6 @@ final class ReplicaStorage {
   private final DeletedRangeIndex deletedRanges;
   private final DeletedRangeWriter deletedRangeWriter;
 
-  private final RangeHints rangeHints;
   private RetentionBounds storedBounds = RetentionBounds.INITIAL;
   private GarbageCollector garbageCollector;
 
@@ -64,7 +63,6 @@ final class ReplicaStorage {
     this.deletedRanges = new DeletedRangeIndex(keys, indexMemoryLimit);
     this.deletedRangeWriter =
         new DeletedRangeWriter(engine, deletedRanges, settings.minDeletedRangeKeyCount());
-    this.rangeHints = new RangeHints(engine, keys, deletedRangeWriter);
     this.engine = engine;
     this.keys = keys;
     this.garbageCollector = new GarbageCollector(keys);
@@ -96,7 +94,7 @@ final class ReplicaStorage {
       }
     }
     deletedRanges.loadRanges(engine);
-    rangeHints.restartSearch();
+    RangeHintMigration.migrateHints(engine, keys, deletedRangeWriter, storedBounds.gcVersion());
     byte[] header = getMetadata(ReplicaKeys.HEADER);
     return new LoadedState(
         position,
@@ -117,8 +115,7 @@ final class ReplicaStorage {
   }
 
   /**
-   * Runs a bounded step of garbage collection and of {@link RangeHints}, and returns whether a
-   * further one is needed.
+   * Runs a bounded step of garbage collection, and returns whether a further one is needed.
    *
    * @param readBounds those of the oldest unfinished read, which limit the deletions
    */
@@ -134,9 +131,7 @@ final class ReplicaStorage {
       garbageCollector = new GarbageCollector(keys);
       throw exception;
     }
-    return rangeHints.probeNextHint(storedBounds.gcVersion())
-        || garbageCollector.hasDeletableRows(storedBounds)
-        || !bounds.equals(storedBounds);
+    return garbageCollector.hasDeletableRows(storedBounds) || !bounds.equals(storedBounds);
   }
 
   private void encodeBatch(ReplicaBatch replicaBatch, EngineWriter batch) {

@@ -127,7 +127,7 @@ public final class DataShard implements StateMachine {
             ? stateMachine.getRetentionClock().elapsedMicros()
             : leader.getElapsedMicros();
     return stateMachine.getPins().stream()
-        .filter(pin -> pin.isLive(nowMicros, elapsedMicros))
+        .filter(pin -> pin.isLive(elapsedMicros))
         .map(pin -> pin.createStatus(nowMicros, elapsedMicros))
         .toList();
   }

@@ -53,6 +53,20 @@ final class PinTable {
     this.retentionClock = retentionClock;
     this.nonces = new NonceTable(loopContext.getEventLoop().getRandom(), Limits.MAX_PIN_COUNT);
     this.proposedPins = stateMachine.getPins();
+    migratePins();
+  }
+
+  private void migratePins() {
+    List<SnapshotPin> pins =
+        proposedPins.stream()
+            .map(
+                pin ->
+                    pin.migrateExpiry(
+                        loopContext.getClusterMicros(), retentionClock.getElapsedMicros()))
+            .toList();
+    if (!pins.equals(proposedPins)) {
+      logPins(pins);
+    }
   }
 
   /** Returns whether {@code pinId} exists or is within {@link Limits#MAX_PIN_COUNT}. */
@@ -94,9 +108,8 @@ final class PinTable {
   }
 
   private List<SnapshotPin> listLivePins() {
-    long nowMicros = loopContext.getClusterMicros();
     long elapsedMicros = retentionClock.getElapsedMicros();
-    return proposedPins.stream().filter(pin -> pin.isLive(nowMicros, elapsedMicros)).toList();
+    return proposedPins.stream().filter(pin -> pin.isLive(elapsedMicros)).toList();
   }
 
   /** Ignores a request that was sent before the last change of its pin, except for a reply. */
