@@ -25,6 +25,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Cheap transfers, and leaders that follow health](leadership-by-health.md)
 - [Gathered leaders that spread under overload](gathered-leaders-overload.md)
 - [Restarting nodes within the latency limits](rolling-restart.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Background traffic](background-traffic.md)
 - [No forced reconfiguration of a shard that lost its majority](lost-majority.md)
 

@@ -1,0 +1,51 @@
+# Rolling upgrades
+
+## Problem
+
+An upgrade stopped every node and application, and could not be undone. The handshake negotiated a version that no codec saw, the cluster map had one encoding for the wire and the disk,
+and the first start of a build rewrote `node.meta`, so that the previous one refused it. Builds with incompatible protocols printed the same version.
+
+## Design
+
+One version covers all formats, and a build supports at most two. A frame has the highest version of its socket's two ends. Stored data has the cluster's *active* version, which only a finalization raises.
+The options below were compared by reasoning, unless they have figures.
+
+| The version of a frame | Verdict |
+|---|---|
+| The active version, declared by the connecting side | Needs no change to sockets. But a client without a map must guess and retry, each connection must be reopened after a finalization, and the new wire code would first run when no rollback is left |
+| Guess the highest version, and reconnect after a refusal | Each first connection to an old node would look like a failure to the router and to `status` |
+| **Negotiate it per socket** | Chosen. Callers send before the handshake ends, so such a frame is encoded in both versions and waits. A build with one version skips that |
+
+The design review wanted both connections of a proxy to have one version. A session's socket carries connections to many nodes, so that version would have to be the oldest in the cluster.
+The proxy instead decodes and encodes a frame if the two versions differ, and copies it otherwise.
+
+The review also proposed optional sections that gossip preserves. They are not needed: a new field of the map keeps its default until no old node is left, and clients pass no map on.
+
+| Finalization | Verdict |
+|---|---|
+| One epoch, once the map lists only new builds | Wrong. The map is stale while a node is being rolled back, and a follower can store an entry in the new format before it has stored the map. The old build would then open and modify that directory |
+| **Two phases** | Chosen. Each member first raises the version of `node.meta` and confirms that. The version becomes active when all have |
+| Two phases without a timeout | One dead member would leave all others unable to roll back. The leader cancels after 10 s, and the members lower the version again |
+
+A confirmation names the epoch that the node has stored, so a delayed one from a cancelled finalization does not count. An old build can still meet a finalized cluster with an empty or a restored disk.
+It stops at the first map, or at the shard's `SetFormatVersion`, whichever arrives first.
+
+The release is a field of `NodeInfo`, so the first map and each join have it, and a new cluster needs no further epoch. The build's name has a hash of the sources, because a commit id
+is equal for a patched tree and absent in an exported one.
+
+## Readers of earlier formats
+
+| Reader | Now |
+|---|---|
+| Cluster maps | `LegacyMapDecoder`. The first start rewrites the node record, and the first lease the header of the metadata shard |
+| Range hints of state format 4 | Replaced before the replica serves. Each step of garbage collection used to look for them |
+| Pins of 0.1.0 | Converted and logged by the first leader |
+| The log command `StagedAccept` | Stays. It can be in an uncommitted entry, which no replica may rewrite |
+| Removed initial nodes in `KnownCluster` | Stays. The log of the metadata shard can replay a map without them |
+| Imports and restores that 0.1.0 left incomplete | Stay. Only `--resume` and `--abandon` look for them |
+
+## No automatic comparison of replicas
+
+The changelog made `status --verify-replicas` a step of the upgrade, because earlier builds could [miscorrect a log](bugs/damaged-sector-taken-for-flipped-bit.md). No default can make that safe. The wrong value has valid
+checksums in the state, a rebuild may have copied it to the majority, and a repair by majority would then delete the last good copy. An automatic comparison could only report it, after reading all data in moments without writes.
+The upgrade neither causes nor spreads such damage, so the changelog now names the log line that makes the comparison worthwhile.
