@@ -55,4 +55,14 @@ public interface EventLoop {
    * them before it runs a timer of that time. The frames of peers are never delayed.
    */
   default void deferRequests(long deadlineNanos) {}
+
+  /**
+   * Declares that this loop has proposed entries in the node's round {@code roundNumber}, which is
+   * positive. A reply to a client that awaits others may then wait for the next {@link
+   * #reportCommit} of all loops, for little more than {@code intervalNanos}.
+   */
+  default void reportProposals(long roundNumber, long intervalNanos) {}
+
+  /** Declares that an entry of {@code roundNumber} is committed, and that its replies are sent. */
+  default void reportCommit(long roundNumber) {}
 }

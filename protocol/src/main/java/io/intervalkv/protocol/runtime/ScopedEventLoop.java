@@ -74,6 +74,16 @@ public final class ScopedEventLoop implements EventLoop {
     parent.deferRequests(deadlineNanos);
   }
 
+  @Override
+  public void reportProposals(long roundNumber, long intervalNanos) {
+    parent.reportProposals(roundNumber, intervalNanos);
+  }
+
+  @Override
+  public void reportCommit(long roundNumber) {
+    parent.reportCommit(roundNumber);
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

@@ -126,6 +126,16 @@ public final class ProposalScheduler {
     }
   }
 
+  /** Returns the round to which an entry belongs that is proposed now. */
+  public long getRoundNumber() {
+    return lastRoundNumber;
+  }
+
+  /** Reports that the callbacks of an entry of {@code roundNumber} have run. */
+  public void reportCommit(long roundNumber) {
+    eventLoop.reportCommit(roundNumber);
+  }
+
   private void runRound() {
     isRoundScheduled = false;
     long nowNanos = eventLoop.getMonotonicNanos();
@@ -141,6 +151,9 @@ public final class ProposalScheduler {
       alignedRoundListener.accept(clock.getNextStartNanos());
     }
     requestCount = 0;
+    if (!pendingProposals.isEmpty()) {
+      eventLoop.reportProposals(lastRoundNumber, clock.getNextStartNanos() - nowNanos);
+    }
     while (!pendingProposals.isEmpty()) {
       pendingProposals.removeFirst().run();
     }

@@ -77,6 +77,16 @@ final class GuardedEventLoop implements EventLoop {
     delegate.deferRequests(deadlineNanos);
   }
 
+  @Override
+  public void reportProposals(long roundNumber, long intervalNanos) {
+    delegate.reportProposals(roundNumber, intervalNanos);
+  }
+
+  @Override
+  public void reportCommit(long roundNumber) {
+    delegate.reportCommit(roundNumber);
+  }
+
   /** Returns whether the caller may handle an event. If so, it must call {@link #finishEvent}. */
   boolean tryStartEvent() {
     if (!guard.admitTask()) {

@@ -44,6 +44,7 @@ public final class LoopGroup {
 
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
   final RoundWrites roundWrites = new RoundWrites(loops);
+  final ReplyRounds replyRounds = new ReplyRounds();
   final LoopBalancer balancer = new LoopBalancer();
   private final Map<SocketKey, OpenedSocket> sockets = new ConcurrentHashMap<>();
   private final Map<Long, NodeAddress> proxiesByClusterId = new ConcurrentHashMap<>();

@@ -432,10 +432,12 @@ final class NettyConnection
       scheduleCreditCheck();
       return;
     }
+    // While the sender has half of its window left, the credit can share the next write.
+    boolean isUrgent = creditBytes >= receiveWindowBytes / 2 || hasLargeFrame;
     receiveCreditBytes = targetBytes;
     output.appendChunk(
         ChunkFormat.Type.CREDIT, connectionId, writer -> writer.writeVarLong(creditBytes));
-    source.recordChunk(/* isUrgentChunk= */ true);
+    source.recordChunk(isUrgent);
   }
 
   private boolean isBacklogged() {

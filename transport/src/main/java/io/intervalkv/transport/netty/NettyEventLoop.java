@@ -192,6 +192,16 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   }
 
   @Override
+  public void reportProposals(long roundNumber, long intervalNanos) {
+    writeScheduler.roundProgress.recordProposals(roundNumber, getMonotonicNanos(), intervalNanos);
+  }
+
+  @Override
+  public void reportCommit(long roundNumber) {
+    writeScheduler.roundProgress.recordCommit(roundNumber);
+  }
+
+  @Override
   public Connection connect(NodeAddress address, Handshake handshake, ConnectionListener listener) {
     NettyConnection connection =
         group.createConnection(

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The connections of one socket and one loop, whose frames become ready together. Confined to that
  * loop.
  */
-final class OutputSource extends ReplyBarrier.Party {
+final class OutputSource {
   /** Bounds what passes the limits of {@link SocketOutput}, apart from one frame. */
   private static final int MAX_BATCH_BYTES = 16 << 10;
 
@@ -26,8 +26,11 @@ final class OutputSource extends ReplyBarrier.Party {
   private @Nullable List<Runnable> traceAppenders;
 
   private int pendingConnectionCount;
+
+  /** Whether {@link #output} counts this source as one that owes replies. */
+  private boolean isCounted;
+
   private boolean isChanged;
-  private boolean hasAppended;
   private boolean isUrgent;
 
   OutputSource(NettyEventLoop loop, SocketOutput output) {
@@ -74,8 +77,15 @@ final class OutputSource extends ReplyBarrier.Party {
   /** Reports that a connection without unanswered requests has received one. */
   void addPendingConnection() {
     if (pendingConnectionCount++ == 0) {
-      output.updateParty(this, /* hasReplied= */ false, /* hasPendingReply= */ true);
+      countAsPending(true);
     }
+  }
+
+  /** Returns whether any source of the socket owes replies. */
+  private boolean countAsPending(boolean isPending) {
+    int delta = Boolean.compare(isPending, isCounted);
+    isCounted = isPending;
+    return output.updatePendingSources(delta);
   }
 
   void removePendingConnection() {
@@ -87,7 +97,6 @@ final class OutputSource extends ReplyBarrier.Party {
    * @param isUrgentChunk whether the write must not wait for other sources
    */
   void recordChunk(boolean isUrgentChunk) {
-    hasAppended = true;
     isUrgent |= isUrgentChunk;
     markChanged();
   }
@@ -98,13 +107,11 @@ final class OutputSource extends ReplyBarrier.Party {
     boolean isDue =
         switch (output.batching) {
           case NONE -> true;
-          case UNTIL_COMPLETE ->
-              output.updateParty(this, hasAppended, pendingConnectionCount > 0) || isUrgent;
+          case UNTIL_COMPLETE -> !countAsPending(pendingConnectionCount > 0) || isUrgent;
           case PER_ROUND, UNTIL_FLUSHED -> isUrgent;
           case PER_PASS -> false;
         };
     isChanged = false;
-    hasAppended = false;
     isUrgent = false;
     return isDue;
   }

@@ -38,7 +38,7 @@ final class SocketOutput {
   /** What a write waits for, until the limit of the {@link WriteScheduler}. */
   enum Batching {
     NONE,
-    /** The {@link ReplyBarrier}. */
+    /** The last pending reply, or the commit of a round. See {@link ReplyRounds}. */
     UNTIL_COMPLETE,
     /** The loops that are in a round. See {@link RoundWrites}. */
     PER_ROUND,
@@ -62,7 +62,6 @@ final class SocketOutput {
   private final Object writeLock = new Object();
 
   private final NettyEventLoop owner;
-  private final ReplyBarrier barrier = new ReplyBarrier();
   private final List<NettyConnection> blockedConnections = new ArrayList<>();
 
   /** The offsets in {@link #pending} of the trace bodies that have no write time yet. */
@@ -77,6 +76,7 @@ final class SocketOutput {
   private volatile int pipelineBytes;
 
   private WriteScheduler.@Nullable DelayedWrite delayedWrite;
+  private int pendingSourceCount;
   private boolean isPipelineWriteScheduled;
   private boolean isClosed;
 
@@ -192,10 +192,10 @@ final class SocketOutput {
     owner.execute(() -> writePendingBytes(owner));
   }
 
-  /** See {@link ReplyBarrier#updateParty}. */
-  synchronized boolean updateParty(
-      ReplyBarrier.Party party, boolean hasReplied, boolean hasPendingReply) {
-    return barrier.updateParty(party, hasReplied, hasPendingReply);
+  /** Adds {@code delta} to the count of loops that owe replies, and returns whether any does. */
+  synchronized boolean updatePendingSources(int delta) {
+    pendingSourceCount += delta;
+    return pendingSourceCount > 0;
   }
 
   /** Returns null if no byte is pending, or if a loop is already responsible for the deadline. */

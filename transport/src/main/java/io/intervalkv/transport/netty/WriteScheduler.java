@@ -16,13 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteScheduler {
   static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  /** Above the longest round, because the requests of one packet may fall into two rounds. */
-  private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
-
-  /** The period over which the writes and the active sessions of the process are counted. */
+  /** The period over which the active sessions of the process are counted. */
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  private static final long DELAY_NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(10);
 
   private static final long POLL_NANOS_PER_SESSION = TimeUnit.MICROSECONDS.toNanos(12);
   private static final long MAX_POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
@@ -50,6 +45,8 @@ final class WriteScheduler {
     }
   }
 
+  final ReplyRounds.Progress roundProgress;
+
   private final NettyEventLoop loop;
   private final LoopGroup group;
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
@@ -61,14 +58,13 @@ final class WriteScheduler {
   private EventLoop.@Nullable Timer timer;
   private long timerDeadlineNanos;
   private long windowStartNanos;
-  private long previousWriteCount;
   private long previousActivationCount;
-  private long recentWriteCount;
   private long activeSessionCount;
 
   WriteScheduler(NettyEventLoop loop, LoopGroup group) {
     this.loop = loop;
     this.group = group;
+    this.roundProgress = group.replyRounds.addLoop();
   }
 
   /** Returns whether a session's input at {@code nowNanos} is its first one of a window. */
@@ -99,9 +95,16 @@ final class WriteScheduler {
       (isDue ? dueOutputs : incompleteOutputs).add(output);
       if (!isDue && output.batching == SocketOutput.Batching.PER_ROUND) {
         group.roundWrites.addOutput(output);
+      } else if (!isDue
+          && output.batching == SocketOutput.Batching.UNTIL_COMPLETE
+          && group.replyRounds.getMaxDelayNanos(loop.startBusyPeriod()) > 0) {
+        group.replyRounds.addOutput(output);
       }
     }
     loop.poller.publishRound();
+    if (roundProgress.publishProgress()) {
+      group.replyRounds.removeOutputs(dueOutputs::add);
+    }
   }
 
   /** Writes the sockets that wait for no further frames. Those of peers are first. */
@@ -155,9 +158,7 @@ final class WriteScheduler {
       case NONE -> 0;
       case PER_ROUND -> RoundWrites.MAX_DELAY_NANOS;
       case UNTIL_COMPLETE ->
-          Math.max(
-              group.minWriteDelayNanos,
-              Math.min(MAX_REPLY_DELAY_NANOS, recentWriteCount * DELAY_NANOS_PER_WRITE));
+          Math.max(group.minWriteDelayNanos, group.replyRounds.getMaxDelayNanos(nowNanos));
       case UNTIL_FLUSHED ->
           Math.max(
               group.minWriteDelayNanos,
@@ -171,12 +172,9 @@ final class WriteScheduler {
   private void updateWindow(long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
-      long writeCount = group.sumSocketWriteCounts();
       long activationCount = group.sessionActivationCount.sum();
-      recentWriteCount = (writeCount - previousWriteCount) * WINDOW_NANOS / elapsedNanos;
       activeSessionCount =
           (activationCount - previousActivationCount) * WINDOW_NANOS / elapsedNanos;
-      previousWriteCount = writeCount;
       previousActivationCount = activationCount;
       windowStartNanos = nowNanos;
     }

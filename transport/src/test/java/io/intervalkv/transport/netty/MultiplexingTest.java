@@ -27,6 +27,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MultiplexingTest {
@@ -128,8 +130,15 @@ class MultiplexingTest {
         .isEqualTo(SocketOutput.Batching.PER_PASS);
   }
 
-  @Test
-  void answersTheRequestsOfOneWriteWithOneWrite() throws Exception {
+  /** With a request that stays unanswered, only the commit of the round can cause the write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersTheRequestsOfOneWriteWithOneWrite(boolean hasUnansweredRequest) throws Exception {
+    if (hasUnansweredRequest) {
+      new Client(Handshake.Purpose.REQUESTS, 0, 0).sendFrame(new byte[] {DEFERRED_MARKER});
+      deferredReplies.take();
+      runOnServerLoops(loop -> loop.reportProposals(1, TimeUnit.HOURS.toNanos(1)));
+    }
     List<Client> clients =
         IntStream.range(0, LOOP_COUNT)
             .mapToObj(index -> new Client(Handshake.Purpose.REQUESTS, 0, index))
@@ -143,8 +152,11 @@ class MultiplexingTest {
     List<Runnable> replies =
         List.of(deferredReplies.take(), deferredReplies.take(), deferredReplies.take());
     // A loop reports its pending reply only after the listener has returned.
-    serverLoops.forEach(loop -> CompletableFuture.runAsync(() -> {}, loop::execute).join());
+    runOnServerLoops(loop -> {});
     replies.forEach(Runnable::run);
+    if (hasUnansweredRequest) {
+      runOnServerLoops(loop -> loop.reportCommit(1));
+    }
     for (Client client : clients) {
       assertThat(client.frames.take()).containsExactly(DEFERRED_MARKER);
     }
@@ -156,6 +168,19 @@ class MultiplexingTest {
                             .join())
                 .sum())
         .isEqualTo(1);
+  }
+
+  /** Returns after the iterations of {@code action} have ended, which a later timer shows. */
+  private void runOnServerLoops(Consumer<NettyEventLoop> action) {
+    for (NettyEventLoop loop : serverLoops) {
+      CompletableFuture<Void> end = new CompletableFuture<>();
+      loop.execute(
+          () -> {
+            action.accept(loop);
+            loop.schedule(0, () -> end.complete(null));
+          });
+      end.join();
+    }
   }
 
   @ParameterizedTest

@@ -43,6 +43,7 @@ public final class CommandLog {
   public final class Batch {
     private @Nullable List<Runnable> callbacks = new ArrayList<>(lastCallbackCount);
     private long index = Long.MAX_VALUE;
+    private long roundNumber;
     private long barrierVersion;
     private int sizeBytes;
 
@@ -160,6 +161,7 @@ public final class CommandLog {
         callback.run();
       }
     }
+    scheduler.reportCommit(batch.roundNumber);
   }
 
   public void stopProposing() {
@@ -194,6 +196,7 @@ public final class CommandLog {
     long index = isStopped ? Proposer.REFUSED : proposer.propose(payload);
     if (index != Proposer.REFUSED) {
       batch.index = index;
+      batch.roundNumber = scheduler.getRoundNumber();
       batch.sizeBytes = payload.length;
       proposedBytes += payload.length;
       proposedBatches.add(batch);
