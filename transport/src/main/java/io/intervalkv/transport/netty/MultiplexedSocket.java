@@ -140,7 +140,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   final void attachChannel(DuplexChannel attached) {
     channel = attached;
     if (attached instanceof SocketChannel tcp) {
-      tcp.config().setTcpNoDelay(true).setKeepAlive(true);
+      Sockets.configureTcp(tcp);
     }
     if (attached.config().getRecvByteBufAllocator() instanceof ReadBufferAllocator allocator) {
       allocator.setLoopBuffer(loop.bufferPool.getReadBuffer());

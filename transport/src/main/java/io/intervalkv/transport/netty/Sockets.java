@@ -61,6 +61,17 @@ public final class Sockets {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
+  /**
+   * Lets the kernel close a socket whose other machine is lost after two minutes. By default that
+   * takes over two hours, or 15 minutes with unacknowledged bytes. Only epoll has these options.
+   */
+  static void configureTcp(SocketChannel channel) {
+    channel.config().setTcpNoDelay(true).setKeepAlive(true);
+    if (channel instanceof EpollSocketChannel epoll) {
+      epoll.config().setTcpKeepIdle(60).setTcpKeepIntvl(10).setTcpUserTimeout(120_000);
+    }
+  }
+
   static DuplexChannel createChannelFor(NodeAddress address, NettyEventLoop loop) {
     if (address.isUnixSocket()) {
       return loop.usesEpoll() ? new EpollDomainSocketChannel() : new NioDomainSocketChannel();

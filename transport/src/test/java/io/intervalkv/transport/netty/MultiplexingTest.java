@@ -1,6 +1,7 @@
 package io.intervalkv.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -12,6 +13,8 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannelConfig;
 import java.io.DataInputStream;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -128,6 +131,20 @@ class MultiplexingTest {
             CompletableFuture.supplyAsync(() -> connectAndGetBatching.apply(session), loop::execute)
                 .join())
         .isEqualTo(SocketOutput.Batching.PER_PASS);
+  }
+
+  @Test
+  void letsTheKernelCloseTheSocketOfALostMachineWithinMinutes() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    Client client = new Client(Handshake.Purpose.REQUESTS, 0, 0);
+    client.sendFrame(new byte[2]);
+    client.frames.take();
+    EpollSocketChannelConfig config =
+        (EpollSocketChannelConfig)
+            ((NettyConnection) client.connection).socket.getChannel().config();
+    assertThat(config.isKeepAlive()).isTrue();
+    assertThat(config.getTcpKeepIdle() * 1000).isLessThan(config.getTcpUserTimeout());
+    assertThat(config.getTcpUserTimeout()).isLessThanOrEqualTo(180_000);
   }
 
   /** With a request that stays unanswered, only the commit of the round can cause the write. */
