@@ -34,10 +34,12 @@ public final class PauseDetector {
   }
 
   /**
+   * Returns the present time.
+   *
    * @throws MachineRestoredException in each call after a pause of over {@link
    *     FailureDetectionSettings#getMaxPauseNanos}
    */
-  public void verifyNoPause() {
+  public long verifyNoPause() {
     // In this order, a delay of the calling thread between the two reads cannot widen the gap.
     long nowNanos = monotonicClock.getAsLong();
     long sampleNanos = lastSampleNanos.get();
@@ -50,5 +52,6 @@ public final class PauseDetector {
     if (gapNanos > sampleIntervalNanos / 2) {
       lastSampleNanos.compareAndSet(sampleNanos, nowNanos);
     }
+    return nowNanos;
   }
 }

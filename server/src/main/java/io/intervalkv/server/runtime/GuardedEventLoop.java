@@ -19,9 +19,11 @@ final class GuardedEventLoop implements EventLoop {
   /** Written on the loop. Another thread can never read itself from it. */
   private @Nullable Thread eventThread;
 
-  /** The time of the present event, or 0 until it is first needed. */
   private long eventNanos;
 
+  /**
+   * @param guard its pause detector must have the clock of {@code delegate}
+   */
   GuardedEventLoop(NettyEventLoop delegate, TaskGuard guard) {
     this.delegate = delegate;
     this.guard = guard;
@@ -29,13 +31,7 @@ final class GuardedEventLoop implements EventLoop {
 
   @Override
   public long getMonotonicNanos() {
-    if (eventThread != Thread.currentThread()) {
-      return delegate.getMonotonicNanos();
-    }
-    if (eventNanos == 0) {
-      eventNanos = delegate.getMonotonicNanos();
-    }
-    return eventNanos;
+    return eventThread == Thread.currentThread() ? eventNanos : delegate.getMonotonicNanos();
   }
 
   @Override
@@ -66,9 +62,7 @@ final class GuardedEventLoop implements EventLoop {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     long elapsedNanos =
-        eventThread == Thread.currentThread() && eventNanos != 0
-            ? delegate.getMonotonicNanos() - eventNanos
-            : 0;
+        eventThread == Thread.currentThread() ? delegate.getMonotonicNanos() - eventNanos : 0;
     return delegate.schedule(Math.max(0, delayNanos - elapsedNanos), guardTask(task));
   }
 
@@ -89,11 +83,12 @@ final class GuardedEventLoop implements EventLoop {
 
   /** Returns whether the caller may handle an event. If so, it must call {@link #finishEvent}. */
   boolean tryStartEvent() {
-    if (!guard.admitTask()) {
+    long nowNanos = guard.admitTaskWithTime();
+    if (nowNanos == TaskGuard.REFUSED) {
       return false;
     }
     eventThread = Thread.currentThread();
-    eventNanos = 0;
+    eventNanos = nowNanos;
     return true;
   }
 

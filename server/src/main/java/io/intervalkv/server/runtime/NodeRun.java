@@ -10,6 +10,7 @@ import io.intervalkv.server.restart.AdmissionHistories;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbResources;
 import io.intervalkv.storage.file.StorageIoException;
+import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -119,7 +120,7 @@ final class NodeRun {
             tls,
             directory,
             stopSignal,
-            new PauseDetector(config.tuning().failureDetection(), System::nanoTime));
+            new PauseDetector(config.tuning().failureDetection(), NettyEventLoop::getProcessNanos));
     Node node;
     try {
       engines.forEach(engine -> environment.addLoop(engine, admissionHistories));

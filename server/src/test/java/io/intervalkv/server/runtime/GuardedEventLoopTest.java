@@ -19,7 +19,10 @@ class GuardedEventLoopTest {
   private final GuardedEventLoop loop =
       new GuardedEventLoop(
           nettyLoop,
-          new TaskGuard(stopSignal, new PauseDetector(FailureDetectionSettings.DEFAULT, () -> 0)));
+          new TaskGuard(
+              stopSignal,
+              new PauseDetector(
+                  FailureDetectionSettings.DEFAULT, NettyEventLoop::getProcessNanos)));
 
   @AfterEach
   void closeLoop() {

@@ -43,7 +43,7 @@ public final class LoopGroup {
   final PassClock passClock = new PassClock();
 
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();
-  final RoundWrites roundWrites = new RoundWrites(loops);
+  final RoundWrites roundWrites;
   final ReplyRounds replyRounds = new ReplyRounds();
   final LoopBalancer balancer = new LoopBalancer();
   private final Map<SocketKey, OpenedSocket> sockets = new ConcurrentHashMap<>();
@@ -61,6 +61,7 @@ public final class LoopGroup {
   LoopGroup(long minWriteDelayNanos, FormatRange formats) {
     this.formats = formats;
     this.minWriteDelayNanos = minWriteDelayNanos;
+    this.roundWrites = new RoundWrites(loops, minWriteDelayNanos);
   }
 
   /** Lets the loops share threads while their load is low. */

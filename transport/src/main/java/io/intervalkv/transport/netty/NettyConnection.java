@@ -175,7 +175,7 @@ final class NettyConnection
 
   @Override
   public long getQueuedBytes() {
-    return isClosed ? 0 : earlyFrameBytes + getUnflushedBytes() + output.getPipelineBytes();
+    return isClosed ? 0 : earlyFrameBytes + getUnflushedBytes() + output.getBacklogBytes();
   }
 
   @Override

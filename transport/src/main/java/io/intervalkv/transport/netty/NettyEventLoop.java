@@ -142,9 +142,14 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
     return (SessionIoLoop) ioLoop;
   }
 
+  /** Returns the monotonic time of all loops of this process. */
+  public static long getProcessNanos() {
+    return System.nanoTime() - CLOCK_ORIGIN_NANOS;
+  }
+
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime() - CLOCK_ORIGIN_NANOS;
+    return getProcessNanos();
   }
 
   @Override

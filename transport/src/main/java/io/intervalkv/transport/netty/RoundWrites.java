@@ -11,13 +11,16 @@ import java.util.concurrent.TimeUnit;
  */
 final class RoundWrites {
   /** Bounds the wait for a loop whose thread is stalled. */
-  static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  final long maxDelayNanos;
 
   private final List<NettyEventLoop> loops;
   private final Queue<SocketOutput> waitingOutputs = new ConcurrentLinkedQueue<>();
 
-  RoundWrites(List<NettyEventLoop> loops) {
+  RoundWrites(List<NettyEventLoop> loops, long minDelayNanos) {
     this.loops = loops;
+    this.maxDelayNanos = Math.max(minDelayNanos, MAX_DELAY_NANOS);
   }
 
   void addOutput(SocketOutput output) {
@@ -35,7 +38,7 @@ final class RoundWrites {
     long nowNanos = caller.getMonotonicNanos();
     for (NettyEventLoop loop : loops) {
       long elapsedNanos = nowNanos - loop.poller.getUnfinishedRoundNanos();
-      if (elapsedNanos >= 0 && elapsedNanos < 2 * MAX_DELAY_NANOS) {
+      if (elapsedNanos >= 0 && elapsedNanos < 2 * maxDelayNanos) {
         return;
       }
     }

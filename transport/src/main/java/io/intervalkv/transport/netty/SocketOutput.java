@@ -4,6 +4,7 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.unix.FileDescriptor;
@@ -31,6 +32,12 @@ final class SocketOutput {
 
   /** Only chunks without data, which the other side causes and does not read, can reach this. */
   private static final int MAX_QUEUED_BYTES = 4 * BULK_LIMIT_BYTES;
+
+  /**
+   * The unsent bytes that the kernel accepts for a replication socket. A backlog beyond them stays
+   * here, where the frames of other loops can pass it.
+   */
+  private static final long MAX_UNSENT_KERNEL_BYTES = BULK_LIMIT_BYTES;
 
   /** A buffer up to this capacity is reused, which is cheaper than the allocator. */
   private static final int MAX_SPARE_BYTES = 8 << 10;
@@ -75,6 +82,7 @@ final class SocketOutput {
   /** The bytes in the owner's pipeline. Written under the lock. */
   private volatile int pipelineBytes;
 
+  private volatile boolean hasBlockedConnection;
   private WriteScheduler.@Nullable DelayedWrite delayedWrite;
   private int pendingSourceCount;
   private boolean isPipelineWriteScheduled;
@@ -90,6 +98,9 @@ final class SocketOutput {
    */
   synchronized void openChannel(DuplexChannel opened) {
     channel = opened;
+    if (batching == Batching.PER_ROUND) {
+      opened.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
+    }
     if (opened.pipeline().get(TlsHandler.class) != null) {
       return;
     }
@@ -103,9 +114,13 @@ final class SocketOutput {
     }
   }
 
-  /** Returns the bytes that were written, but that the kernel has not accepted yet. */
-  int getPipelineBytes() {
-    return pipelineBytes;
+  /**
+   * Returns the bytes that were written, but that the kernel has not accepted yet. A replication
+   * socket also counts a loop's backlog, which keeps it full and so delays all other loops.
+   */
+  int getBacklogBytes() {
+    return pipelineBytes
+        + (batching == Batching.PER_ROUND && hasBlockedConnection ? BULK_LIMIT_BYTES : 0);
   }
 
   boolean isOverfull() {
@@ -152,11 +167,13 @@ final class SocketOutput {
   /** Calls {@link NettyConnection#resumeOutput} once the socket has capacity. */
   synchronized void addBlockedConnection(NettyConnection connection) {
     blockedConnections.add(connection);
+    hasBlockedConnection = true;
     resumeBlockedConnections();
   }
 
   synchronized void removeBlockedConnection(NettyConnection connection) {
     blockedConnections.remove(connection);
+    hasBlockedConnection = !blockedConnections.isEmpty();
   }
 
   synchronized void appendChunk(ChunkFormat.Type type, int connectionId, Encodable body) {
@@ -334,6 +351,7 @@ final class SocketOutput {
     if (!blockedConnections.isEmpty() && !isClosed && getQueuedBytes() < BULK_LIMIT_BYTES) {
       blockedConnections.forEach(connection -> connection.loop.execute(connection::resumeOutput));
       blockedConnections.clear();
+      hasBlockedConnection = false;
     }
   }
 

@@ -156,7 +156,7 @@ final class WriteScheduler {
   private long computeDelayNanos(SocketOutput.Batching batching, long nowNanos) {
     return switch (batching) {
       case NONE -> 0;
-      case PER_ROUND -> RoundWrites.MAX_DELAY_NANOS;
+      case PER_ROUND -> group.roundWrites.maxDelayNanos;
       case UNTIL_COMPLETE ->
           Math.max(group.minWriteDelayNanos, group.replyRounds.getMaxDelayNanos(nowNanos));
       case UNTIL_FLUSHED ->

@@ -187,16 +187,74 @@ class MultiplexingTest {
         .isEqualTo(1);
   }
 
-  /** Returns after the iterations of {@code action} have ended, which a later timer shows. */
   private void runOnServerLoops(Consumer<NettyEventLoop> action) {
-    for (NettyEventLoop loop : serverLoops) {
-      CompletableFuture<Void> end = new CompletableFuture<>();
-      loop.execute(
-          () -> {
-            action.accept(loop);
-            loop.schedule(0, () -> end.complete(null));
-          });
-      end.join();
+    serverLoops.forEach(loop -> runIteration(loop, () -> action.accept(loop)));
+  }
+
+  /** Returns after the iteration of {@code task} has ended, which a later timer shows. */
+  private static void runIteration(NettyEventLoop loop, Runnable task) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          task.run();
+          loop.schedule(0, () -> end.complete(null));
+        });
+    end.join();
+  }
+
+  @Test
+  void sendsTheEntriesOfAllLoopsOfARoundInOneWrite() throws Exception {
+    Client early = new Client(Handshake.Purpose.REPLICATION, 0, 0);
+    Client late = new Client(Handshake.Purpose.REPLICATION, 1, 1);
+    for (Client client : List.of(early, late)) {
+      client.sendFrame(new byte[1]);
+      client.frames.take();
+    }
+    clientLoops.forEach(loop -> runIteration(loop, () -> {}));
+    long initialWriteCount = late.loop.group.sumSocketWriteCounts();
+    CompletableFuture<Void> roundStart = new CompletableFuture<>();
+    CompletableFuture<Void> earlyEnd = new CompletableFuture<>();
+    late.loop.execute(
+        () -> {
+          long delayNanos = TimeUnit.MILLISECONDS.toNanos(200);
+          late.loop.deferRequests(late.loop.getMonotonicNanos() + delayNanos);
+          late.loop.schedule(
+              delayNanos,
+              () -> {
+                roundStart.complete(null);
+                earlyEnd.join();
+                late.connection.send(writer -> writer.writeByte(0));
+              });
+        });
+    roundStart.join();
+
+    runIteration(early.loop, () -> early.connection.send(writer -> writer.writeByte(0)));
+    earlyEnd.complete(null);
+
+    early.frames.take();
+    late.frames.take();
+    clientLoops.forEach(loop -> runIteration(loop, () -> {}));
+    assertThat(late.loop.group.sumSocketWriteCounts()).isEqualTo(initialWriteCount + 1);
+  }
+
+  @Test
+  void reportsTheBacklogOfAnotherLoopOnTheReplicationSocket() throws Exception {
+    try (ServerSocket silentNode = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
+      Client bulk = new Client(Handshake.Purpose.REPLICATION, 0, 0, silentNode.getLocalPort());
+      Client idle = new Client(Handshake.Purpose.REPLICATION, 1, 1, silentNode.getLocalPort());
+      try (Socket socket = silentNode.accept()) {
+        socket
+            .getOutputStream()
+            .write(
+                ByteBufUtil.getBytes(
+                    WireFormat.encodeAcceptance(FormatRange.SUPPORTED.maxVersion(), 0)));
+        bulk.sendFrame(new byte[3 << 20]);
+        while (CompletableFuture.supplyAsync(idle.connection::getQueuedBytes, idle.loop::execute)
+                .join()
+            <= 256 << 10) {
+          assertThat(idle.frames.poll(1, TimeUnit.MILLISECONDS)).isNull();
+        }
+      }
     }
   }
 
