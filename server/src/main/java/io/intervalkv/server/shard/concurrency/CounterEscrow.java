@@ -16,8 +16,24 @@ public final class CounterEscrow {
     NEVER
   }
 
+  private record UndecidedAdd(CounterAdd add, long lower) {}
+
   /** In the order of their votes. */
-  private final LinkedHashMap<KeyHolder, CounterAdd> undecidedAdds = new LinkedHashMap<>();
+  private final LinkedHashMap<KeyHolder, UndecidedAdd> undecidedAdds = new LinkedHashMap<>();
+
+  // Multisets over the undecided adds, as counts by value. A hot counter has hundreds of them, so
+  // no step may visit all.
+  private final TreeMap<Long, Integer> lowers = new TreeMap<>();
+
+  /** How low the counter's lowest possible value may be, for the {@code min} of each add. */
+  private final TreeMap<Long, Integer> floors = new TreeMap<>();
+
+  /** How high its highest possible value may be, for the {@code max} of each add. */
+  private final TreeMap<Long, Integer> ceilings = new TreeMap<>();
+
+  // The sums of the undecided deltas by sign. They may wrap around, like unsettledSum.
+  private long negativeSum;
+  private long positiveSum;
 
   /** The sum of the committed deltas at each version above the latest row. */
   private final TreeMap<Long, Long> unsettledDeltas = new TreeMap<>();
@@ -30,12 +46,35 @@ public final class CounterEscrow {
   }
 
   void addUndecided(KeyHolder adder, CounterAdd add) {
-    undecidedAdds.put(adder, add);
+    UndecidedAdd undecided = new UndecidedAdd(add, adder.getLower());
+    undecidedAdds.put(adder, undecided);
+    countAdd(undecided, 1);
   }
 
   /** Returns whether {@code adder} had an undecided add. */
   boolean removeUndecided(KeyHolder adder) {
-    return undecidedAdds.remove(adder) != null;
+    UndecidedAdd undecided = undecidedAdds.remove(adder);
+    if (undecided != null) {
+      countAdd(undecided, -1);
+    }
+    return undecided != null;
+  }
+
+  /** {@code change} is 1 for a new add, and -1 for one that has ended. */
+  private void countAdd(UndecidedAdd undecided, int change) {
+    CounterAdd add = undecided.add();
+    long negativeDelta = Math.min(add.delta(), 0);
+    long positiveDelta = Math.max(add.delta(), 0);
+    negativeSum += change * negativeDelta;
+    positiveSum += change * positiveDelta;
+    countValue(lowers, undecided.lower(), change);
+    // The lowest possible value lacks a positive delta, and the highest one a negative delta.
+    countValue(floors, subtractSaturated(add.min(), positiveDelta), change);
+    countValue(ceilings, subtractSaturated(add.max(), negativeDelta), change);
+  }
+
+  private static void countValue(Map<Long, Integer> counts, long value, int change) {
+    counts.merge(value, change, (count, addend) -> count + addend == 0 ? null : count + addend);
   }
 
   /** Returns whether this is the first unsettled add at {@code version}. */
@@ -53,11 +92,7 @@ public final class CounterEscrow {
 
   /** Returns the lowest version at which an undecided add can commit. */
   long getMinLower() {
-    long minLower = Long.MAX_VALUE;
-    for (KeyHolder adder : undecidedAdds.keySet()) {
-      minLower = Math.min(minLower, adder.getLower());
-    }
-    return minLower;
+    return lowers.isEmpty() ? Long.MAX_VALUE : lowers.firstKey();
   }
 
   /**
@@ -78,12 +113,8 @@ public final class CounterEscrow {
    */
   BoundCheckResult checkAdd(long latestRowValue, CounterAdd newAdd) {
     // These cannot overflow: each is a possible value, which the bounds of an accepted add cover.
-    long lowest = latestRowValue + unsettledSum;
-    long highest = lowest;
-    for (CounterAdd add : undecidedAdds.values()) {
-      lowest += Math.min(add.delta(), 0);
-      highest += Math.max(add.delta(), 0);
-    }
+    long lowest = latestRowValue + unsettledSum + negativeSum;
+    long highest = latestRowValue + unsettledSum + positiveSum;
     if (!newAdd.isAllowedAt(lowest) || !newAdd.isAllowedAt(highest)) {
       boolean isAlwaysBelow = addSaturated(highest, newAdd.delta()) < newAdd.min();
       boolean isAlwaysAbove = addSaturated(lowest, newAdd.delta()) > newAdd.max();
@@ -91,16 +122,16 @@ public final class CounterEscrow {
           ? BoundCheckResult.NEVER
           : BoundCheckResult.SOMETIMES;
     }
-    lowest += Math.min(newAdd.delta(), 0);
-    highest += Math.max(newAdd.delta(), 0);
-    for (CounterAdd add : undecidedAdds.values()) {
-      // The extremes of the value before this add exclude its own delta.
-      if (!add.isAllowedAt(lowest - Math.min(add.delta(), 0))
-          || !add.isAllowedAt(highest - Math.max(add.delta(), 0))) {
-        return BoundCheckResult.SOMETIMES;
-      }
-    }
-    return BoundCheckResult.ALWAYS;
+    boolean keepsOtherBounds =
+        undecidedAdds.isEmpty()
+            || (lowest + Math.min(newAdd.delta(), 0) >= floors.lastKey()
+                && highest + Math.max(newAdd.delta(), 0) <= ceilings.firstKey());
+    return keepsOtherBounds ? BoundCheckResult.ALWAYS : BoundCheckResult.SOMETIMES;
+  }
+
+  private static long subtractSaturated(long value, long subtrahend) {
+    // The complement reverses the order of all values, and unlike a negation cannot overflow.
+    return ~addSaturated(~value, subtrahend);
   }
 
   private static long addSaturated(long value, long delta) {

@@ -67,7 +67,7 @@ class TransitionInvariantTest {
     assertThatThrownBy(action).isInstanceOf(InvariantViolationError.class);
   }
 
-  private static ShardAttempt createVotedAttempt(long lower, long upper) {
+  static ShardAttempt createVotedAttempt(long lower, long upper) {
     AttemptId id = new AttemptId(lower, upper, 0);
     ShardAttempt attempt = new ShardAttempt(id, 0, TransactionTag.NONE);
     Vote vote = new Vote(lower, upper, lower);
