@@ -193,7 +193,8 @@ A fixed interval failed the test that bounds the traffic of the busiest idle nod
 | A silent node is no target | Nobody would report an empty dead node as down, and each restart would change the goal. Not built |
 | Check each shard's own size | The goal would keep a target that does not fit. Keys are hashed, so the largest shard stands for all |
 
-A move whose leader lives but does not reach the target still holds its slots, until the rebuild delay or a drain that needs them.
+A move whose leader lives but does not reach the target held its slots too. Now the target reports a replica whose commit index has stood for 30 s. Such a move
+blocks only further ones from the same sender to the same target. If it blocked none, all shards of that sender would start to move behind the broken link.
 
 ## Left out
 

@@ -100,12 +100,23 @@ With both changes, a node was replaced beside 1,000 reservations/s and 10 MB/s o
 snapshot had a commit p99 above 50 ms. That is one run, and it does not separate the two changes. An earlier run on cores that other processes oversubscribed failed 24,556 reservations, most of them after the
 repairs had started; it had no control without a repair.
 
+## Rebuilding a lost node
+
+Nodes form groups of three, so a lost node's replicas have only two sources. In the simulator, with 12 nodes, 14 lost replicas and 8 s per copy at the rate of one stream, the
+minimum is 28 s. The rebuild took 64 s, for two reasons. A removed node counts as down only after the rebuild delay, so the limits of a drain applied. And with gathered leaders,
+the only follower sent everything. Without the limit per sender, and with steps that alternate between both survivors, it takes 34 s. The two changes were not measured apart.
+
+With 420 nodes and 2,000 shards, the simulated cluster formed in 7 s. 15 replicas of 30 s each, which stands for 1 GB, were rebuilt on 8 nodes in 115 s, and no further
+move followed. The simulator has no cost per byte. On a machine with a load average above 100, the pacing slowed two real copies of 1 GB to 250 s.
+
 ## What the tests found
 
 - **Six of the first 300 seeds had missing outcomes.** A repair continued at an engine key of its previous source. The next source had other batches, and so
   had records of that bucket under a lower key. A query now starts at a bucket. The model test has one source, and had passed.
 - **Six of 5,000 Raft seeds ended with two incomplete replicas and an empty one.** The test counted a lost disk as healthy once it was admitted, and
   destroyed a second one. An admission used to imply a complete state. With the definition above, 40,000 seeds pass.
+- **The retained log starved the repair that would release it.** A receiver with less space than its leader kept counting toward commits until its log had left only three
+  quarters of the reserve. Its repair then paused for ever. Each chunk now carries the size of the source, and the receiver reserves what it lacks, at least a quarter.
 - A source with a hung disk still answered, so each step waited 2 minutes for it. A receiver now changes the source after 5 s without a chunk, and doubles that limit each time.
 - By reading: a leader did not know the term before its first stored entry. A member that ended exactly at an incomplete leader's snapshot could then never be filled.
 - By reading: the progress in memory advanced before its batch was written. A full disk or an I/O error stops the node, and a power loss keeps or drops the progress
@@ -120,4 +131,3 @@ processes oversubscribed the machine and the pacing saw their delays.
 ## Left open
 
 - A receiver sends the keys of the whole shard, so a shard of small rows costs a fraction of its size in the other direction, and a scan on both sides. That was not measured.
-- Copies and retained logs share `CopySpaceBudget`, with three priorities. Compactions, blob collection and the copy of a damaged database still have their own thresholds.

@@ -1,6 +1,7 @@
 package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
@@ -22,6 +23,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bytes that one of three replicas receives to catch up. Times are simulated. */
@@ -170,6 +172,36 @@ class RepairVolumeTest {
     Key lastKey = Key.of("key" + (MISSED_KEY_COUNT - 1));
     assertThat(cluster.waitForResult(database.beginTransaction().getAsync(lastKey)))
         .contains(value);
+  }
+
+  /** The unsecured log must leave 75 MiB, and the repair has yet to write about 7 MiB. */
+  @ParameterizedTest
+  @CsvSource({"79,false", "90,true"})
+  void commitsWithTheReceiverOnlyIfItsLogLeavesSpaceForTheRepair(
+      long freeMebibytes, boolean isCommitted) {
+    advanceTime(ABSENCE_TIMEOUT);
+    receiver.wipeDisk();
+    receiver
+        .getDisk()
+        .engines()
+        .getFirst()
+        .setDiskSpace(new DiskSpace(freeMebibytes << 20, 400L << 20));
+    receiver.start();
+    cluster.waitUntil("the repair", () -> repairBytes > SHARD_BYTES / 8);
+    followers.getLast().cutPower();
+
+    Transaction transaction = database.beginTransaction();
+    transaction.put(Key.of("key0"), new byte[1]);
+    var result = transaction.commitAsync();
+    advanceTime(Duration.ofSeconds(1));
+
+    assertThat(result.isDone()).isEqualTo(isCommitted);
+    cluster.waitUntil("the end of the repair", () -> repairBytes >= SHARD_BYTES - VALUE_BYTES);
+    advanceTime(Duration.ofSeconds(2));
+    writeValues(1);
+    assertThat(getAppliedIndex(receiver))
+        .isPositive()
+        .isCloseTo(getAppliedIndex(leader), within(2L));
   }
 
   private void missWrites() {

@@ -144,6 +144,27 @@ class StalledMoveTest {
     assertDrainEndsBesideDeadTarget(List.of(1, 2, 3, 10));
   }
 
+  /** Node 10 is the only target with space, and no member of the first moves' shards reaches it. */
+  @Test
+  void drainsIntoANodeBesideMovesThatDoNotReachIt() {
+    SimulatedCluster cluster =
+        startClusterInZones(
+            ClusterConfiguration.DEFAULT.withSize(9, 6),
+            List.of("a", "b", "c", "a", "b", "c", "a", "b", "c"));
+    List.of(3, 6, 9).forEach(nodeId -> setFreeBytes(getNode(cluster, nodeId), DISK_BYTES / 6));
+    cluster.addNode("c", 1);
+    blockLinks(cluster, 10, List.of(1, 2, 3));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    drainNode(cluster, 3);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+    assertThat(listShardIds(cluster, 10)).hasSize(2).isSubsetOf(listShardIds(cluster, 3));
+
+    drainNode(cluster, 6);
+
+    cluster.waitUntil("the end of the drain", () -> listShardIds(cluster, 6).isEmpty());
+    assertThat(listShardIds(cluster, 3)).hasSize(2);
+  }
+
   /** The shards of nodes 1 to 3 move to node 10. Node 6 can drain into node 9 or node 10. */
   private static void assertDrainEndsBesideDeadTarget(List<Integer> deadNodeIds) {
     SimulatedCluster cluster =

@@ -490,8 +490,15 @@ public sealed interface Request extends Encodable {
    * @param isRefusing whether it cannot continue to store new replicas, so that their moves end
    * @param spareBytes the disk space that new replicas may take
    * @param ledShards the shards that it serves as the leader
+   * @param unreachedShardIds the shards that move to it, but whose leaders have long sent it
+   *     nothing
    */
-  record ReportNode(int nodeId, boolean isRefusing, long spareBytes, List<ShardSize> ledShards)
+  record ReportNode(
+      int nodeId,
+      boolean isRefusing,
+      long spareBytes,
+      List<ShardSize> ledShards,
+      List<Integer> unreachedShardIds)
       implements MembershipRequest {
     /** Four intervals of a node that refuses replicas, or takes part in a move. */
     public static final long VALIDITY_SECONDS = 8;
@@ -519,6 +526,8 @@ public sealed interface Request extends Encodable {
       writer.writeBoolean(isRefusing);
       writer.writeVarLong(spareBytes);
       writer.writeList(ledShards);
+      writer.writeVarLong(unreachedShardIds.size());
+      unreachedShardIds.forEach(writer::writeVarLong);
     }
   }
 

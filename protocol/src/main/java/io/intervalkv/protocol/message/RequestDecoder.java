@@ -91,7 +91,8 @@ final class RequestDecoder {
               reader.readList(
                   element ->
                       new Request.ReportNode.ShardSize(
-                          element.readVarInt(), element.readVarLong())));
+                          element.readVarInt(), element.readVarLong())),
+              reader.readList(BinaryReader::readVarInt));
       case 40 -> new Request.ConfirmDisk(reader.readBoolean());
       case 50 ->
           new Request.ReportRelease(

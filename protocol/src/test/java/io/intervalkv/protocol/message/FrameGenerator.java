@@ -59,8 +59,8 @@ public final class FrameGenerator {
                 generateInt(),
                 random.nextBoolean(),
                 generateLong(),
-                generateList(
-                    () -> new Request.ReportNode.ShardSize(generateInt(), generateLong()))),
+                generateList(() -> new Request.ReportNode.ShardSize(generateInt(), generateLong())),
+                generateList(this::generateInt)),
             new Request.RaiseLoopCount(generateInt(), generateInt()),
             new Request.ReportRelease(generateInt(), generateRelease(), generateLong()),
             new Request.FinalizeUpgrade(generateInt(), random.nextLong()),

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.placement.ClusterCondition;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -16,7 +17,8 @@ final class NodeReports {
   private static final long VALIDITY_NANOS =
       TimeUnit.SECONDS.toNanos(Request.ReportNode.VALIDITY_SECONDS);
 
-  private record NodeEntry(boolean isRefusing, long spareBytes, long arrivalNanos) {}
+  private record NodeEntry(
+      boolean isRefusing, long spareBytes, List<Integer> unreachedShardIds, long arrivalNanos) {}
 
   private record ShardEntry(long sizeBytes, long arrivalNanos) {}
 
@@ -33,7 +35,9 @@ final class NodeReports {
 
   void recordReport(Request.ReportNode report, long nowNanos) {
     entriesByNodeId.put(
-        report.nodeId(), new NodeEntry(report.isRefusing(), report.spareBytes(), nowNanos));
+        report.nodeId(),
+        new NodeEntry(
+            report.isRefusing(), report.spareBytes(), report.unreachedShardIds(), nowNanos));
     for (Request.ReportNode.ShardSize shard : report.ledShards()) {
       entriesByShardId.put(shard.shardId(), new ShardEntry(shard.sizeBytes(), nowNanos));
     }
@@ -70,14 +74,18 @@ final class NodeReports {
       }
     }
     Set<Integer> refusingNodeIds = new HashSet<>();
+    Map<Integer, List<Integer>> unreachedShardIds = new HashMap<>();
     Map<Integer, Integer> capacities = new HashMap<>();
     for (Map.Entry<Integer, NodeEntry> entry : entriesByNodeId.entrySet()) {
       capacities.put(
           entry.getKey(), Math.clamp(entry.getValue().spareBytes / replicaBytes, 0, maxCapacity));
+      if (!entry.getValue().unreachedShardIds.isEmpty()) {
+        unreachedShardIds.put(entry.getKey(), entry.getValue().unreachedShardIds);
+      }
       if (entry.getValue().isRefusing) {
         refusingNodeIds.add(entry.getKey());
       }
     }
-    return new ClusterCondition(refusingNodeIds, capacities, stalledShardIds);
+    return new ClusterCondition(refusingNodeIds, capacities, stalledShardIds, unreachedShardIds);
   }
 }

@@ -139,6 +139,7 @@ public sealed interface PeerFrame extends Encodable {
    * One chunk of the answer to a {@link RepairRequest}. Chunk numbers start at 0.
    *
    * @param position that of the sender's state in the whole answer
+   * @param replicaBytes the estimated size of the sender's replica
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record RepairData(
@@ -146,6 +147,7 @@ public sealed interface PeerFrame extends Encodable {
       long queryId,
       int chunkNumber,
       AppliedPosition position,
+      long replicaBytes,
       byte[] data,
       boolean isLast)
       implements ShardFrame {
@@ -156,6 +158,7 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeVarLong(position.position().index());
       writer.writeVarLong(position.position().term());
       writer.writeBytes(position.membership().encodeToBytes());
+      writer.writeVarLong(replicaBytes);
       writer.writeBytes(data);
       writer.writeBoolean(isLast);
     }
@@ -309,6 +312,7 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readLong(),
                   reader.readVarInt(),
                   decodePosition(reader),
+                  reader.readVarLong(),
                   reader.readBytes(),
                   reader.readBoolean());
           case 5 ->

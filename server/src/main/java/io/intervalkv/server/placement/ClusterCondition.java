@@ -1,5 +1,6 @@
 package io.intervalkv.server.placement;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -12,16 +13,25 @@ import java.util.Set;
  *     node may be a target too, but a drain into it cancels no balancing move.
  * @param stalledShardIds the shards that no node has reported as their leader. Their moves keep
  *     their copies, but count toward no limit, and none starts.
+ * @param unreachedShardIdsByNodeId the shards whose moves to each node make no progress. They block
+ *     only further moves between the same nodes.
  */
 public record ClusterCondition(
     Set<Integer> refusingNodeIds,
     Map<Integer, Integer> capacitiesByNodeId,
-    Set<Integer> stalledShardIds) {
+    Set<Integer> stalledShardIds,
+    Map<Integer, List<Integer>> unreachedShardIdsByNodeId) {
   /** No node has reported. */
-  public static final ClusterCondition UNKNOWN = new ClusterCondition(Set.of(), Map.of(), Set.of());
+  public static final ClusterCondition UNKNOWN =
+      new ClusterCondition(Set.of(), Map.of(), Set.of(), Map.of());
 
   public ClusterCondition withRefusingNodes(Set<Integer> nodeIds) {
-    return new ClusterCondition(nodeIds, capacitiesByNodeId, stalledShardIds);
+    return new ClusterCondition(
+        nodeIds, capacitiesByNodeId, stalledShardIds, unreachedShardIdsByNodeId);
+  }
+
+  boolean isUnreached(int nodeId, int shardId) {
+    return unreachedShardIdsByNodeId.getOrDefault(nodeId, List.of()).contains(shardId);
   }
 
   int getCapacity(int nodeId) {

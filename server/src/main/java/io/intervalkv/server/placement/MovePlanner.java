@@ -21,7 +21,8 @@ import java.util.function.Predicate;
  * balancing move is cancelled if it blocks a drain or a rebuild.
  */
 final class MovePlanner {
-  private record RunningMove(ShardInfo shard, int senderId, int targetId, boolean isBalancing) {}
+  private record RunningMove(
+      ShardInfo shard, int senderId, int targetId, boolean isBalancing, boolean isUnreached) {}
 
   private final MapDraft draft;
   private final int maxMovesPerNode;
@@ -56,8 +57,10 @@ final class MovePlanner {
       boolean mayBeLost = source.isDown() || source.state() == NodeState.REMOVING;
       List<Predicate<RunningMove>> limits =
           List.of(
-              move -> move.targetId == step.target().nodeId(),
-              move -> move.senderId == senderId && !mayBeLost);
+              move ->
+                  move.targetId == step.target().nodeId()
+                      && (!move.isUnreached || move.senderId == senderId),
+              move -> move.senderId == senderId && !move.isUnreached && !mayBeLost);
       if (source.isDown()
           || (!source.isAvailable()
               && condition.capacitiesByNodeId().containsKey(step.target().nodeId()))) {
@@ -112,7 +115,8 @@ final class MovePlanner {
               shard,
               findSenderId(shard),
               Endpoints.getNodeId(move.target()),
-              draft.getHost(move.source()).isAvailable()));
+              draft.getHost(move.source()).isAvailable(),
+              condition.isUnreached(Endpoints.getNodeId(move.target()), shard.shardId())));
     }
   }
 
@@ -129,6 +133,7 @@ final class MovePlanner {
             .filter(
                 move ->
                     move.targetId == targetId
+                        && !move.isUnreached
                         && move.shard.shardId() != ClusterMap.METADATA_SHARD_ID)
             .count()
         < condition.getCapacity(targetId);

@@ -1,6 +1,9 @@
 package io.intervalkv.server.replica;
 
 import io.intervalkv.storage.engine.DiskBudget;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Applies the node's {@link DiskBudget} to the copies that one loop receives, and remembers a
@@ -8,6 +11,11 @@ import io.intervalkv.storage.engine.DiskBudget;
  */
 public final class CopySpaceBudget {
   private DiskBudget budget = DiskBudget.UNLIMITED;
+
+  /** What the running repairs of voters have yet to write. */
+  private final Map<Integer, Long> missingBytesByShardId = new HashMap<>();
+
+  private long missingBytes;
   private long retryNanos = Long.MIN_VALUE;
   private boolean hasRefusedCopy;
   private boolean hasReceivedChunk;
@@ -17,9 +25,22 @@ public final class CopySpaceBudget {
     budget = newBudget;
   }
 
-  /** Also counts the chunks since the last measurement. */
+  /**
+   * Also counts the chunks since the last measurement. The uses below a repair leave it the space
+   * to finish, because only its end releases the log that is retained meanwhile.
+   */
   boolean hasSpace(DiskBudget.Use use) {
-    return budget.hasSpace(use);
+    long reservedBytes = use.compareTo(DiskBudget.Use.REPAIR) > 0 ? missingBytes : 0;
+    return budget.computeLoopBytes(use) >= reservedBytes;
+  }
+
+  /** Reserves {@code sizeBytes} for the repair of a voter, in place of its last reservation. */
+  void reserveForRepair(int shardId, long sizeBytes) {
+    Long previousBytes =
+        sizeBytes == 0
+            ? missingBytesByShardId.remove(shardId)
+            : missingBytesByShardId.put(shardId, sizeBytes);
+    missingBytes += sizeBytes - Objects.requireNonNullElse(previousBytes, 0L);
   }
 
   /** Returns whether the copy of a new replica may start or continue. */

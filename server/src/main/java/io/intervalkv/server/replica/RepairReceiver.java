@@ -32,6 +32,8 @@ final class RepairReceiver {
   /** The size of a query, in chunks. */
   private static final int QUERY_CHUNK_COUNT = 2;
 
+  private static final int MIN_RESERVED_SIZE_DIVISOR = 4;
+
   /** The replica's host, which owns its state machine. */
   interface Listener {
     /** Precedes the install. The state machine must stop reading the state. */
@@ -62,6 +64,7 @@ final class RepairReceiver {
   private final MemberPeers peers;
   private final CopySpaceBudget spaceBudget;
   private final Supplier<ShardInfo> shardSupplier;
+  private final int shardId;
   private final Listener listener;
   private @Nullable Step step;
   private boolean isRepairing;
@@ -91,6 +94,7 @@ final class RepairReceiver {
     this.peers = peers;
     this.spaceBudget = environment.getCopySpaceBudget();
     this.shardSupplier = shardSupplier;
+    this.shardId = shardSupplier.get().shardId();
     this.listener = listener;
     sourceTimeoutNanos = settings.silenceTimeout().toNanos();
     isRepairing = state.isReadable() && !state.isComplete();
@@ -99,8 +103,16 @@ final class RepairReceiver {
   void handleData(Peer sender, RepairData data) {
     if (step != null && step.fetch != null) {
       step.fetch.handleData(sender, data, getNanos());
+      reserveSpace(data.replicaBytes());
       advanceRepair();
     }
+  }
+
+  /** Stale rows count toward the size of this replica, so some space is reserved in any case. */
+  private void reserveSpace(long sourceBytes) {
+    long missingBytes =
+        Math.max(sourceBytes - state.getSizeBytes(), sourceBytes / MIN_RESERVED_SIZE_DIVISOR);
+    spaceBudget.reserveForRepair(shardId, isCopyOptional() ? 0 : missingBytes);
   }
 
   void handleStatus(Peer sender, RepairStatus status) {
@@ -138,6 +150,7 @@ final class RepairReceiver {
   /** Keeps an install that is finishing from writing to the log of a deleted replica. */
   void close() {
     isClosed = true;
+    spaceBudget.reserveForRepair(shardId, 0);
     endStep();
   }
 
@@ -192,7 +205,6 @@ final class RepairReceiver {
    * further moves would share the rate of that follower, the steps alternate among all sources.
    */
   private @Nullable Peer selectSource() {
-    int shardId = shardSupplier.get().shardId();
     List<Integer> sourceIds = new ArrayList<>(raft.getMembership().voters());
     sourceIds.removeIf(id -> id == raft.getMemberId() || !peers.getPeer(id).isResponsive());
     if (sourceIds.isEmpty()) {
@@ -218,7 +230,7 @@ final class RepairReceiver {
   private void sendQuery(Step newStep, Peer source, RepairQuery query) {
     // A random id also differs from those of this member's earlier processes.
     long queryId = environment.getEventLoop().getRandom().nextLong();
-    RepairRequest request = new RepairRequest(shardSupplier.get().shardId(), queryId, query);
+    RepairRequest request = new RepairRequest(shardId, queryId, query);
     newStep.fetch = new RepairFetch(settings, source, request, getNanos());
     environment.countEvent("repair_steps");
   }
@@ -334,18 +346,18 @@ final class RepairReceiver {
   private void logSpaceShortage() {
     if (!hasLoggedSpaceShortage) {
       hasLoggedSpaceShortage = true;
-      LOGGER.warn(
-          "The replica of shard {} waits for free disk space", shardSupplier.get().shardId());
+      LOGGER.warn("The replica of shard {} waits for free disk space", shardId);
     }
   }
 
   private void finishRepair() {
     isRepairing = false;
+    spaceBudget.reserveForRepair(shardId, 0);
     raft.finishRepair();
     environment.countEvent("repairs_finished");
     LOGGER.info(
         "Shard {} is complete again, after a repair that has received {} MiB",
-        shardSupplier.get().shardId(),
+        shardId,
         receivedBytes >> 20);
     receivedBytes = 0;
     sourceTimeoutNanos = settings.silenceTimeout().toNanos();

@@ -203,6 +203,7 @@ final class RepairSource {
             request.queryId(),
             answer.sentCount++,
             reader.getPosition(),
+            state.getSizeBytes(),
             chunk.data(),
             isLast));
     long costBytes =

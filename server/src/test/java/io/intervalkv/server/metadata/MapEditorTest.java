@@ -122,7 +122,7 @@ class MapEditorTest {
   }
 
   private void sendReport(int nodeId, boolean isRefusing, long spareBytes) {
-    sendRequest(new Request.ReportNode(nodeId, isRefusing, spareBytes, List.of()));
+    sendRequest(new Request.ReportNode(nodeId, isRefusing, spareBytes, List.of(), List.of()));
   }
 
   /** Node 1 reports the data shard every second, while it leads. */
@@ -134,7 +134,8 @@ class MapEditorTest {
                 1,
                 false,
                 Long.MAX_VALUE,
-                List.of(new Request.ReportNode.ShardSize(1, SHARD_BYTES))));
+                List.of(new Request.ReportNode.ShardSize(1, SHARD_BYTES)),
+                List.of()));
       }
       loop.advanceMillis(Math.min(1000, durationMillis - millis));
     }

@@ -85,7 +85,7 @@ class PeerFrameTest {
             new PeerFrame.PingCounts(12, 13, 14),
             15));
     frames.add(new PeerFrame.RepairRequest(7, -5, new RepairQuery(new byte[] {0}, 3)));
-    frames.add(new PeerFrame.RepairData(7, -5, 3, position, new byte[] {8, 9}, true));
+    frames.add(new PeerFrame.RepairData(7, -5, 3, position, 1L << 40, new byte[] {8, 9}, true));
     frames.add(new PeerFrame.RepairCredit(7, -5, 4, true));
     Key key = Key.of("key");
     IntentClaim claim = new IntentClaim(-3, 4, true, IntentClaim.ReadMode.NEVER, false, 5, 6);

@@ -202,11 +202,11 @@ class RocksDbEngineTest {
       engine.write(
           batch ->
               IntStream.range(0, 20)
-                  .forEach(index -> batch.delete(KeySpace.LARGE_ROWS, createKey(8 * index, 0))));
+                  .forEach(index -> batch.delete(KeySpace.LARGE_ROWS, createKey(8L * index, 0))));
 
       engine.blobCollector.submitCollection().get();
 
-      assertThat(engine.blobCollector.getGarbageBytes() <= 16 << 20).isEqualTo(isCollected);
+      assertThat(engine.blobCollector.getGarbageBytes() <= 16L << 20).isEqualTo(isCollected);
       assertThat(countEntries(engine, KeySpace.LARGE_ROWS)).isEqualTo(140);
     }
   }
