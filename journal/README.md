@@ -53,6 +53,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 
 - [Write-ahead log](write-ahead-log.md)
 - [Storage layout of the applied state](storage-layout.md)
+- [Latency spikes from the state's background work](latency-spikes.md)
 - [A filter of existing keys](key-filter.md)
 - [Scans over deleted rows and old versions](deleted-ranges.md)
 - [Large values beside small transactions](large-values.md)

@@ -42,7 +42,7 @@ public record NodeTuning(
           ShardSettings.DEFAULT,
           RepairSettings.DEFAULT,
           RequestLimits.DEFAULT,
-          128L << 20);
+          256L << 20);
 
   public NodeTuning {
     if (failureDetection.tickInterval().toNanos() > raft.heartbeatIntervalNanos()) {

@@ -248,6 +248,11 @@ public final class ReplaceableEngine implements StorageEngine {
   }
 
   @Override
+  public void flushGradually() {
+    useEngine(StorageEngine::flushGradually);
+  }
+
+  @Override
   public ScrubStep scrubFile(ScrubPosition position) {
     return callEngine(engine -> engine.scrubFile(position));
   }

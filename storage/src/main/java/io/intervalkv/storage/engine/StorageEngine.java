@@ -64,6 +64,11 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
   /** Makes all batches durable that were written before the call. */
   void flush();
 
+  /** Is like {@link #flush}, but may take seconds, to leave the disk to other writers. */
+  default void flushGradually() {
+    flush();
+  }
+
   /**
    * Verifies the next part of the engine's files, bypassing the caches. One call runs at a time.
    *

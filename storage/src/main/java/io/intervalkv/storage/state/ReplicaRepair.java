@@ -93,7 +93,7 @@ public final class ReplicaRepair {
     unflushedCount++;
     if (isLast) {
       isFinishing = true;
-      store.flushSealedBatches(() -> isComplete = true);
+      store.flushUrgently(() -> isComplete = true);
     } else if (unflushedCount >= FLUSH_INTERVAL_CHUNK_COUNT && !isFlushing) {
       unflushedCount = 0;
       isFlushing = true;

@@ -352,7 +352,7 @@ public final class ReplicaState implements ShardState {
         () -> storage.installSnapshot(position, snapshot),
         loaded -> {
           storedPosition = position;
-          store.flushSealedBatches(
+          store.flushUrgently(
               () -> {
                 if (generation == installGeneration) {
                   restoreState(loaded);
@@ -378,7 +378,7 @@ public final class ReplicaState implements ShardState {
             store.submitDeletion(
                 this,
                 storage::deleteReplica,
-                () -> store.flushSealedBatches(() -> damage.runWhenIntact(completion))));
+                () -> store.flushUrgently(() -> damage.runWhenIntact(completion))));
   }
 
   public void setDamageListener(DamageListener listener) {

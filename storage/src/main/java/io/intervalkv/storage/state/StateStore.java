@@ -273,7 +273,7 @@ public final class StateStore {
 
   /**
    * Makes all applied entries durable, advances {@link ReplicaState#getFlushedIndex}, and then runs
-   * {@code callback}.
+   * {@code callback}. That can take seconds, so that the log's syncs do not wait.
    */
   public void flush(Runnable callback) {
     writeScheduler.writeAllReplicas();
@@ -282,6 +282,15 @@ public final class StateStore {
 
   /** Is like {@link #flush}, but leaves the mutations that are still accumulating in memory. */
   public void flushSealedBatches(Runnable callback) {
+    runFlush(engine::flushGradually, callback);
+  }
+
+  /** Is like {@link #flushSealedBatches}, at the full speed of the disk. */
+  void flushUrgently(Runnable callback) {
+    runFlush(engine::flush, callback);
+  }
+
+  private void runFlush(Runnable engineFlush, Runnable callback) {
     writeScheduler.submitTask(
         0,
         () -> {},
@@ -295,7 +304,7 @@ public final class StateStore {
                   positions.compute(shardId, (_, _) -> replica.getStoredPosition()));
           backgroundExecutor.submit(
               () -> {
-                engine.flush();
+                engineFlush.run();
                 return true;
               },
               _ -> {

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Controls when a {@link StateStore} writes its buffered mutations.
  *
- * @param writeDelayNanos the time in which all replicas write their buffers once, in turns
+ * @param writeDelayNanos the mean time in which all replicas write their buffers once, in turns
  * @param batchBytes the size at which one replica's buffer is written without further delay
  * @param maxPendingBytes the unwritten size of all replicas above which the store reports
  *     backpressure
@@ -20,7 +20,7 @@ public record StateStoreSettings(
     int minDeletedRangeKeyCount,
     long maxDeletedRangeBytes) {
   public static final StateStoreSettings DEFAULT =
-      new StateStoreSettings(TimeUnit.SECONDS.toNanos(10), 32L << 20, 192L << 20);
+      new StateStoreSettings(TimeUnit.SECONDS.toNanos(10), 64L << 20, 192L << 20);
 
   public StateStoreSettings {
     ArgumentChecks.checkMinimum("minDeletedRangeKeyCount", minDeletedRangeKeyCount, 1);
@@ -53,7 +53,7 @@ public record StateStoreSettings(
         ? this
         : new StateStoreSettings(
             writeDelayNanos,
-            Math.clamp(memoryBytes / 6, 1, batchBytes),
+            Math.clamp(memoryBytes / 3, 1, batchBytes),
             memoryBytes,
             minDeletedRangeKeyCount,
             Math.min(maxDeletedRangeBytes, computeDeletedRangeBytes(memoryBytes)));

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when each replica of a loop writes its buffered mutations, and runs those writes and all
  * other writer tasks one at a time, in order, apart from {@link #submitPriorityTask}. Replicas take
- * turns, so that each batch covers a long time, while the writer's work is spread evenly. Confined
- * to the event loop.
+ * turns, so that each batch covers a long time, while the writer's work is spread evenly. Turns
+ * have random lengths, because loops with equal loads would otherwise all write at the same time.
+ * Confined to the event loop.
  */
 final class WriteScheduler {
   /**
@@ -51,6 +52,9 @@ final class WriteScheduler {
   /** The highest size of {@link #dirtyReplicas} since it was last empty. */
   private int maxDirtyCount;
 
+  /** The size of all unsealed buffers at which the current turn ends early. */
+  private long maxBufferedBytes;
+
   private long bufferedBytes;
   private long queuedBytes;
 
@@ -63,6 +67,7 @@ final class WriteScheduler {
     this.loop = loop;
     this.executor = executor;
     this.settings = settings;
+    this.maxBufferedBytes = settings.getMaxBufferedBytes();
   }
 
   long getPendingBytes() {
@@ -86,8 +91,9 @@ final class WriteScheduler {
     if (bufferBytes >= settings.batchBytes()) {
       replica.writeBuffer();
     }
-    while (bufferedBytes > settings.getMaxBufferedBytes()) {
+    while (bufferedBytes > maxBufferedBytes) {
       dirtyReplicas.getFirst().writeBuffer();
+      maxBufferedBytes = scaleRandomly(settings.getMaxBufferedBytes(), 0.75, 1);
     }
   }
 
@@ -110,8 +116,13 @@ final class WriteScheduler {
     if (!isTimerActive) {
       isTimerActive = true;
       timedReplica = dirtyReplicas.getFirst();
-      loop.schedule(settings.writeDelayNanos() / maxDirtyCount, this::writeOldestReplica);
+      long delayNanos = scaleRandomly(settings.writeDelayNanos() / maxDirtyCount, 0.5, 1.5);
+      loop.schedule(delayNanos, this::writeOldestReplica);
     }
+  }
+
+  private long scaleRandomly(long value, double minFactor, double maxFactor) {
+    return (long) (value * loop.getRandom().nextDouble(minFactor, maxFactor));
   }
 
   private void writeOldestReplica() {

@@ -194,6 +194,8 @@ class ManifestDamageTest {
         }
         runtime.runUntil(() -> rewrite.getRewriteCount() == 1);
       }
+      // A pending task would use the closed engine.
+      runtime.runUntilIdle();
     }
     return findManifest(isRepaired ? "state.1" : "state");
   }

@@ -24,10 +24,12 @@ import org.rocksdb.TableFileCreationInfo;
  * and its memtables cannot be flushed any more. Without it, RocksDB retries every failure forever,
  * while flushes and writes wait. So it is off, and this class stops the database after any failure
  * other than damaged input. It compares counts, because the Java binding cannot deliver {@code
- * onBackgroundError} for a flush without a log.
+ * onBackgroundError} for a flush without a log. As the only listener, it also reports the creation
+ * of each table to {@link JobPriorities}.
  */
 final class BackgroundErrors extends AbstractEventListener {
   private final RocksDbEngine engine;
+  private final JobPriorities jobPriorities;
   private final AtomicLong damagedCompactionCount = new AtomicLong();
   private final AtomicReference<@Nullable CorruptStorageException> unreportedDamage =
       new AtomicReference<>();
@@ -36,17 +38,20 @@ final class BackgroundErrors extends AbstractEventListener {
   private volatile String lastError = "see the file LOG";
   private volatile boolean isStopped;
 
-  BackgroundErrors(RocksDbEngine engine) {
+  BackgroundErrors(RocksDbEngine engine, JobPriorities jobPriorities) {
     super(
         EnabledEventCallback.ON_COMPACTION_COMPLETED,
         EnabledEventCallback.ON_TABLE_FILE_CREATION_STARTED,
         EnabledEventCallback.ON_TABLE_FILE_CREATED);
     this.engine = engine;
+    this.jobPriorities = jobPriorities;
   }
 
   /** Precedes RocksDB's increment of its error count. */
   @Override
   public void onCompactionCompleted(RocksDB database, CompactionJobInfo job) {
+    // A failed compaction does not report the end of its last table.
+    jobPriorities.finishJob();
     if (recordStatus(job.status()) instanceof CorruptStorageException exception) {
       unreportedDamage.set(exception);
       damageByFamilyName.put(ByteBuffer.wrap(job.columnFamilyName()), exception);
@@ -58,10 +63,12 @@ final class BackgroundErrors extends AbstractEventListener {
   @Override
   public void onTableFileCreationStarted(TableFileCreationBriefInfo table) {
     DescriptorRetry.waitForDescriptor();
+    jobPriorities.startJob();
   }
 
   @Override
   public void onTableFileCreated(TableFileCreationInfo table) {
+    jobPriorities.finishJob();
     recordStatus(table.getStatus());
   }
 

@@ -12,21 +12,26 @@ import org.rocksdb.SstFileManager;
  * Lets the compactions of one database run only as fast as their backlog requires. At full speed
  * they delay log syncs, on all replicas of a shard at once. See journal/full-scale.md.
  *
- * <p>It limits their reads of tables, because RocksDB would charge a limit on writes to flushes
- * too. Lookups, scans and reads of blob files are not charged. It also spreads the deletion of
- * input files, which stalls a disk that discards freed blocks.
+ * <p>One limit covers their reads of tables, their writes, and the flushes, which take precedence.
+ * Lookups, scans and reads of blob files are not charged. It also spreads the deletion of input
+ * files, which stalls a disk that discards freed blocks.
  */
 final class CompactionThrottle implements AutoCloseable {
   static final long MIN_BYTES_PER_SECOND = 12L << 20;
-  private static final long UNLIMITED_BYTES_PER_SECOND = 16L << 30;
+  static final long UNLIMITED_BYTES_PER_SECOND = 16L << 30;
+
+  /** A compaction writes about as much as it reads. */
+  private static final int IO_BYTES_PER_READ_BYTE = 2;
+
   private static final long REFILL_PERIOD_MICROS = 10_000;
   private static final int FAIRNESS = 10;
   private static final long BACKLOG_SECONDS = 60;
 
   /**
-   * Relocation rewrites the tables of keys, and deletes several times the garbage that it frees.
+   * Relocation rewrites the tables of keys, and writes and deletes several times the garbage that
+   * it frees.
    */
-  private static final long BLOB_GARBAGE_SECONDS = 10;
+  private static final long BLOB_GARBAGE_SECONDS = 5;
 
   /** With this many tables above the trigger, the rate begins to double with each further one. */
   private static final int TOLERATED_TABLE_COUNT = 5;
@@ -48,7 +53,10 @@ final class CompactionThrottle implements AutoCloseable {
   private final SstFileManager fileManager;
   private final RateLimiter limiter =
       new RateLimiter(
-          MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS, FAIRNESS, RateLimiterMode.READS_ONLY);
+          IO_BYTES_PER_READ_BYTE * MIN_BYTES_PER_SECOND,
+          REFILL_PERIOD_MICROS,
+          FAIRNESS,
+          RateLimiterMode.ALL_IO);
 
   private volatile boolean isDisabled;
   private volatile long spareBytes = Long.MAX_VALUE;
@@ -91,12 +99,20 @@ final class CompactionThrottle implements AutoCloseable {
     spareBytes = Math.max(0, budget.computeLoopBytes(DiskBudget.Use.SPARE));
   }
 
-  void updateRate(long backlogBytes, long excessTableCount, long blobGarbageBytes) {
+  /**
+   * @param flushBytesPerSecond the result of the {@link FlushPacer}
+   */
+  void updateRate(
+      long backlogBytes, long excessTableCount, long blobGarbageBytes, long flushBytesPerSecond) {
     long bytesPerSecond =
         isDisabled
             ? UNLIMITED_BYTES_PER_SECOND
             : computeBytesPerSecond(backlogBytes, excessTableCount, blobGarbageBytes);
-    limiter.setBytesPerSecond(Math.min(bytesPerSecond, maxBytesPerSecond));
+    limiter.setBytesPerSecond(
+        Math.min(
+            IO_BYTES_PER_READ_BYTE * Math.min(bytesPerSecond, UNLIMITED_BYTES_PER_SECOND)
+                + flushBytesPerSecond,
+            maxBytesPerSecond));
     fileManager.setDeleteRateBytesPerSecond(DELETION_RATE_FACTOR * bytesPerSecond);
     double totalBytes = Math.max(1, fileManager.getTotalSize());
     double maxTrashBytes = Math.max(MAX_TRASH_BYTES, MAX_TRASH_RATIO * totalBytes);

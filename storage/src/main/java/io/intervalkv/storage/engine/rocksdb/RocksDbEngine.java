@@ -19,6 +19,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +37,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -69,6 +71,9 @@ public final class RocksDbEngine implements StorageEngine {
   private static final Pattern DAMAGE_MESSAGE =
       Pattern.compile("No such file or directory$|While (pread|reading file).*Input/output error$");
 
+  /** A shorter write ends before it would delay an event loop, and a scan may wait for it. */
+  private static final long MIN_JOB_BYTES = 1 << 20;
+
   private record Backlog(long sizeBytes, long excessTableCount) {}
 
   private final Path directory;
@@ -80,7 +85,9 @@ public final class RocksDbEngine implements StorageEngine {
   private final WriteBatchPool batchPool = new WriteBatchPool();
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final CompactionThrottle throttle;
+  private final FlushPacer flushPacer = new FlushPacer(System.nanoTime());
   private final RocksDB database;
+  private final TableMerger tableMerger;
   final BlobCollector blobCollector;
   final RowCollector rowCollector;
   final RangeCollector rangeCollector;
@@ -88,7 +95,7 @@ public final class RocksDbEngine implements StorageEngine {
   private final LongSupplier usableBytes;
   private final @Nullable ReserveFile reserveFile;
   private final RocksDbCursor cachedCursor;
-  private final BackgroundErrors backgroundErrors = new BackgroundErrors(this);
+  private final BackgroundErrors backgroundErrors;
 
   /** Has two threads, so that the correction of a file delays no check of the free space. */
   private final ScheduledExecutorService errorChecker =
@@ -116,6 +123,7 @@ public final class RocksDbEngine implements StorageEngine {
     this.reserveFile = reserveFile;
     this.directory = directory;
     this.resources = resources;
+    backgroundErrors = new BackgroundErrors(this, resources.getJobPriorities());
     try {
       throttle = new CompactionThrottle();
     } catch (RocksDBException exception) {
@@ -145,6 +153,7 @@ public final class RocksDbEngine implements StorageEngine {
             .setMaxSkippableInternalKeys(MAX_CACHED_SKIP_COUNT);
     cachedCursor = new RocksDbCursor(this, KeySpace.ROWS, cachedOptions, Arena.ofShared());
     blobCollector = new BlobCollector(this, database);
+    tableMerger = new TableMerger(this, database);
     rowCollector = new RowCollector(this, database);
     rangeCollector = new RangeCollector(this, database);
     compactionGuard = new CompactionGuard(this, database, columnFamilies);
@@ -218,6 +227,7 @@ public final class RocksDbEngine implements StorageEngine {
       blobCollector.checkSpace(budget);
       updateCompactionRate();
       compactionGuard.checkSpace(budget, System.nanoTime());
+      tableMerger.checkTables();
     } catch (RocksDBException | RuntimeException exception) {
       backgroundErrors.stopDatabase(database, exception);
     }
@@ -282,8 +292,9 @@ public final class RocksDbEngine implements StorageEngine {
     try (RocksDbWriter writer = new RocksDbWriter(this, writeBatch)) {
       batch.accept(writer);
       if (writeBatch.count() > 0) {
+        flushPacer.reportWrite(writeBatch.getDataSize(), System.nanoTime());
         delayWrite(writeBatch.getDataSize(), updateCompactionRate());
-        database.write(writeOptions, writeBatch);
+        insertBatch(writeBatch);
         rowCollector.reportWrite(writeBatch.getDataSize());
         rowCollector.reportDeletions(writer.getDeletedRowCount());
         rangeCollector.reportRanges(writer.getDeletedRanges());
@@ -300,6 +311,17 @@ public final class RocksDbEngine implements StorageEngine {
       throw translateException("write", exception);
     } finally {
       batchPool.releaseBatch(writeBatch, /* maxRetainedBytes= */ resources.getMemtableBytes());
+    }
+  }
+
+  private void insertBatch(WriteBatch batch) throws RocksDBException {
+    if (batch.getDataSize() >= MIN_JOB_BYTES) {
+      resources.getJobPriorities().startJob();
+    }
+    try {
+      database.write(writeOptions, batch);
+    } finally {
+      resources.getJobPriorities().finishJob();
     }
   }
 
@@ -354,15 +376,23 @@ public final class RocksDbEngine implements StorageEngine {
   private synchronized Backlog updateCompactionRate() throws RocksDBException {
     long backlogBytes = 0;
     long excessTableCount = 0;
+    long memtableCount = 0;
     for (int index = 0; index < columnFamilies.size(); index++) {
       ColumnFamilyHandle family = columnFamilies.get(index);
       backlogBytes += database.getLongProperty(family, "rocksdb.estimate-pending-compaction-bytes");
       long tableCount = Long.parseLong(database.getProperty(family, "rocksdb.num-files-at-level0"));
       int triggerCount = descriptors.get(index).getOptions().level0FileNumCompactionTrigger();
       excessTableCount = Math.max(excessTableCount, tableCount - triggerCount);
+      memtableCount =
+          Math.max(
+              memtableCount, database.getLongProperty(family, "rocksdb.num-immutable-mem-table"));
     }
     throttle.setDisabled(isReclamationUrgent || isReclaimingRanges());
-    throttle.updateRate(backlogBytes, excessTableCount, blobCollector.getGarbageBytes());
+    throttle.updateRate(
+        backlogBytes,
+        excessTableCount,
+        blobCollector.getGarbageBytes(),
+        flushPacer.computeBytesPerSecond(memtableCount, System.nanoTime()));
     return new Backlog(backlogBytes, excessTableCount);
   }
 
@@ -450,6 +480,25 @@ public final class RocksDbEngine implements StorageEngine {
 
   @Override
   public void flush() {
+    changeUrgentFlushCount(1);
+    try {
+      flushGradually();
+    } finally {
+      changeUrgentFlushCount(-1);
+    }
+  }
+
+  private void changeUrgentFlushCount(int addedCount) {
+    flushPacer.addUrgentFlushes(addedCount);
+    try {
+      updateCompactionRate();
+    } catch (RocksDBException exception) {
+      throw translateException("flush", exception);
+    }
+  }
+
+  @Override
+  public void flushGradually() {
     // By default, a manual flush first waits until compaction has caught up, which would delay log
     // truncation when the log grows fastest.
     try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
@@ -523,6 +572,13 @@ public final class RocksDbEngine implements StorageEngine {
     blobCollector.setSuspended(false);
   }
 
+  List<LiveFileMetaData> listTables(ColumnFamilyHandle family) throws RocksDBException {
+    byte[] name = family.getName();
+    return database.getLiveFilesMetaData().stream()
+        .filter(table -> Arrays.equals(table.columnFamilyName(), name))
+        .toList();
+  }
+
   long getLiveFileBytes() {
     return sumProperty("rocksdb.live-sst-files-size") + sumProperty("rocksdb.live-blob-file-size");
   }
@@ -539,6 +595,7 @@ public final class RocksDbEngine implements StorageEngine {
   public void close() {
     errorChecker.close();
     blobCollector.close();
+    tableMerger.close();
     rowCollector.close();
     rangeCollector.close();
     cachedCursor.close();

@@ -27,6 +27,10 @@ public final class RocksDbResources implements AutoCloseable {
   public static final long MIN_MEMORY_BUDGET_BYTES = 16L << 20;
 
   private static final long MAX_MEMTABLE_BYTES = 64L << 20;
+
+  /** Holds the rows between two flushes of the log, so that each level-0 table is large. */
+  private static final long MAX_ROW_MEMTABLE_BYTES = 128L << 20;
+
   private static final long MAX_INFO_LOG_BYTES = 4L << 20;
   private static final int INFO_LOG_COUNT = 3;
 
@@ -67,9 +71,11 @@ public final class RocksDbResources implements AutoCloseable {
   private final WriteBufferManager writeBufferManager;
   private final Filter bloomFilter;
   private final long memtableBytes;
+  private final long rowMemtableBytes;
   private final long baseLevelBytes;
   private final int maxOpenFileCount;
   private final AtomicInteger databaseCount = new AtomicInteger();
+  private final JobPriorities jobPriorities = new JobPriorities(new SpareCpuDetector());
 
   /** Keeps all files of each database open. */
   public RocksDbResources(long memoryBudgetBytes) {
@@ -105,15 +111,18 @@ public final class RocksDbResources implements AutoCloseable {
         new WriteBufferManager(memoryBudgetBytes / 2, blockCache, /* allowStall= */ false);
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_PREFIX);
     memtableBytes = Math.min(MAX_MEMTABLE_BYTES, memoryBudgetBytes / 8);
+    rowMemtableBytes = Math.min(MAX_ROW_MEMTABLE_BYTES, memoryBudgetBytes / 8);
     baseLevelBytes = BASE_LEVEL_MEMTABLE_COUNT * memtableBytes;
   }
 
   /**
-   * Keeps at least one compaction thread per database. A paced compaction occupies its thread while
-   * it sleeps, and the backlog of another database does not raise its rate.
+   * Keeps at least one compaction thread and one flush thread per database. A paced job occupies
+   * its thread while it sleeps, and the backlog of another database does not raise its rate.
    */
   void registerDatabase() {
-    Env.getDefault().incBackgroundThreadsIfNeeded(databaseCount.incrementAndGet(), Priority.LOW);
+    int threadCount = databaseCount.incrementAndGet();
+    Env.getDefault().incBackgroundThreadsIfNeeded(threadCount, Priority.LOW);
+    Env.getDefault().incBackgroundThreadsIfNeeded(threadCount, Priority.HIGH);
   }
 
   void unregisterDatabase() {
@@ -127,6 +136,10 @@ public final class RocksDbResources implements AutoCloseable {
   /** Returns the memory that the cache cannot evict. */
   long getPinnedBytes() {
     return blockCache.getPinnedUsage();
+  }
+
+  JobPriorities getJobPriorities() {
+    return jobPriorities;
   }
 
   long getMemtableBytes() {
@@ -198,6 +211,7 @@ public final class RocksDbResources implements AutoCloseable {
     if (keySpace == KeySpace.ROWS) {
       tableConfig.setFilterPolicy(bloomFilter).setWholeKeyFiltering(false);
       options
+          .setWriteBufferSize(rowMemtableBytes)
           .useFixedLengthPrefixExtractor(StorageEngine.ROW_PREFIX_BYTES)
           .setMemtablePrefixBloomSizeRatio(0.02);
     } else if (keySpace == KeySpace.LARGE_ROWS) {
@@ -221,6 +235,7 @@ public final class RocksDbResources implements AutoCloseable {
 
   @Override
   public void close() {
+    jobPriorities.close();
     bloomFilter.close();
     writeBufferManager.close();
     blockCache.close();

@@ -2,8 +2,6 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
-import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -112,7 +110,7 @@ final class RowCollector implements AutoCloseable {
     long entryCount = 0;
     long deletionCount = database.getLongProperty(family, "rocksdb.num-deletes-active-mem-table");
     boolean hasRetainedDeletions = false;
-    for (LiveFileMetaData table : listTables(family)) {
+    for (LiveFileMetaData table : engine.listTables(family)) {
       sizeBytes += table.size();
       entryCount += table.numEntries() - table.numDeletions();
       if (table.level() < database.numberLevels(family) - 1) {
@@ -146,13 +144,6 @@ final class RowCollector implements AutoCloseable {
         .values()
         .stream()
         .anyMatch(table -> table.getNumRangeDeletions() > 0);
-  }
-
-  private List<LiveFileMetaData> listTables(ColumnFamilyHandle family) throws RocksDBException {
-    byte[] name = family.getName();
-    return database.getLiveFilesMetaData().stream()
-        .filter(table -> Arrays.equals(table.columnFamilyName(), name))
-        .toList();
   }
 
   /** Ends all flushes and compactions of the database, and waits for the collector's thread. */
