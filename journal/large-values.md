@@ -164,6 +164,19 @@ Also observed:
   took 128 s instead of the other's 81.
 - The replica comparison of `bench reservation` computes checksums of all documents too, which took 1 to 2 minutes after each run.
 
+## Small rows beside large values
+
+Flushes are atomic, so large values cause tiny level-0 tables of rows, and every eight of them rewrote the base level. The design measurements found compactions of
+9.8 times the flushed bytes of rows. RocksDB merges level 0 with itself only below a twentieth of the base level, and that ratio has no option.
+
+| Option | Verdict |
+|---|---|
+| A higher table count for all workloads | No: a scan reads a block of each table |
+| A trigger that follows the table sizes | No: the same, and each change of an option writes a file |
+| **Chosen:** `TableMerger` merges the newest tables until level 0 has half the bytes or half the entries of the base level | The table count stays as it was |
+
+With 1,000 reservations/s beside 16 MB/s of updates of 1 MiB values, one run of 60 s compacted 3.7 times its 55 MB of flushed rows.
+
 ## Left
 
 - Values are still copied on the event loop: out of the frame, out of the fragments, into the row buffer, and into each
