@@ -390,3 +390,16 @@ In the first, 5,128 attempts ended with `DISJOINT_INTERVALS`, nearly all on over
 In the second, the slowest 1% waited longer in the client and on the links; key waits were 4% of their time.
 
 With one session and one loop per node, the second load collapsed near 9,000/s. The probable cause is that a connection sends at most 256 KiB of requests per round trip.
+
+### Why the hottest key stays below 40 commits a second
+
+The simulator reproduces the first load: a commit p50 of 17.7 ms, and 26 to 28 commits/s. Its frames show each turn of the hottest key. All are followed by one round trip of 5.6 ms for the prepare and the next grant.
+
+| Turns | Share, % | From the grant to the prepare, median ms |
+|---|---:|---:|
+| Committed after one round of reads | 76 | 21.7 |
+| Committed after a wait at a second key | 8 | 42 |
+| `DISJOINT_INTERVALS`: a warm key that it only read was overwritten, while a reader raised its `lower` on another | 14 | 21 |
+
+Even transactions with two cold keys take 21 ms, the longer of the previous commit and their own reads. So **37 commits/s is the bound at this latency,** whichever transactions go first. A queue delay that grows with
+the key count gave 24 and 27/s: the first 100 waiters arrive before their session knows of the queue. Only shorter rounds help, and 40/s needs a commit p50 of about 11 ms with today's share of lost turns.

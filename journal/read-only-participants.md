@@ -80,3 +80,20 @@ design documents estimated. Fewer holds probably explain the fewer aborts. With 
 | After a transfer, no promise binds an intent's owner | 9 |
 
 400 seeds passed with a policy that always defers.
+
+## Longer rounds
+
+At the customer's peak a round takes about 20 ms, so the policy deferred nothing where frames cost the most. A second round there exceeds the limit of 50 ms, and 1.4 to 3% of the commits needed one.
+Most of those can be known before the commit: an earlier reader of a written key is above `V`, or the attempt did not get the key's intent. The reply to a claimed read now reports both, in `maxReaderVersion`.
+
+Only plain readers that arrive between the read and the prepare remain. With tentative claims they are rare, since such readers queue. With hints they are not. So with long rounds a session defers only after 256 commits
+in a row that needed no second round. If a share `p` needs one, `p * exp(-256 p)` of all take one, which is at most 0.14%.
+
+A temporary driver ran the key rates of the full scale in the simulator: 18 nodes that each stall for 2% of the time, plain reads, 3,000/s, seeds 1 and 2.
+
+| | Commits that defer, % | Second rounds, % | Commit p50 / p90 / p99, ms | Above 100 ms, % |
+|---|---|---|---|---|
+| Before | 0 | 0 | 19.9 / 23.4 / 39.6; 20.0 / 23.5 / 38.5 | 0.44; 0.49 |
+| After | 63; 72 | 0.05; 0.02 | 19.5 / 22.4 / 37.4; 19.5 / 22.5 / 36.6 | 0.40; 0.44 |
+
+A commit that defers has about 31 frames instead of 37, and waits for 4.5 leaders instead of 7.5. With hints, 0.2% of the commits deferred in a similar run, so they gain nothing.

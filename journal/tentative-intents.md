@@ -173,3 +173,29 @@ and with two keys per call 18% instead of 11%. Reading the 400 keys in one call 
 
 A prepare waits for one key at a time, so readers could always hold another of its counters. A protected attempt now claims them tentatively, without waiting.
 Readers of a claimed key vote an `upper`, which the add passes. An exclusive claim would make younger adds wait.
+
+## The records of the remaining aborts
+
+A temporary driver classified each abort by its frames, in the simulator. With 6,000/s on 2.4 million keys and a commit p50 of 68 ms, plain reads had 2.2% aborts and hinted ones 0.06%, with the same end-to-end p99 of 5 s.
+Of the plain reads' aborts, 84% were first attempts that wrote one of the 24 hottest keys. Those take 7 commits a second at that latency, and are offered up to 16. So the tentative claims still work, but the keys are saturated, and
+the share of saturated keys follows the latency:
+
+| Key rates of the full scale; commit p50, ms | Aborts, % | Above 100 ms, % | End-to-end p99, ms |
+|---|---:|---:|---:|
+| 20 | 0.27 | 0.45 | 81 |
+| 27.5 | 0.57 | 1.46 | 112 |
+| 27.5, with hints | 0.08 | 0.92 | 98 |
+| 27.5, longer stalls of the clients | 0.63 | 2.27 | 127 |
+| The same, behind no other tentative waiter | 0.87 | 1.97 | 124 |
+| The same with two waiters, and the holder commits at the time of its read, so that a waiter gets the value without reading again | 0.70 | 2.24 | 140 |
+
+A transaction that arrives just after a writer's read needs almost four rounds, with or without hints. So **the end-to-end limit needs a commit p50 of about 22 ms or less,** and no variant changed that.
+
+| Not built | Reason |
+|---|---|
+| Plain readers queue on a saturated key | Each would take a turn, which halves the key's commits, and wait for seconds. That spends the limits on latency and failures to save aborts, whose limit has room |
+| A plain read never waits, and the attempt restarts if it writes a claimed key | Readers gain, but by arithmetic 3% of the attempts abort |
+| A blocked leader collects the holder's votes itself | It saves a client's round trip per handover, but adds about a third to a leader's packets |
+| A session predicts a release's writes from its booking | It would halve these aborts only because the benchmark runs both in one session |
+
+Real clients that lack CPU are a different failure. On one core, 80 blocking sessions committed 445 of 6,000/s, and a body waited 2.4 s for the CPU between its read and its commit. No lease covers that; the [session's limiter](session-limiter.md) has to prevent it.

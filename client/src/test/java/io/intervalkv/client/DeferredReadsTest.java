@@ -7,6 +7,8 @@ import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.message.KeyAccess;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.Request.Decide;
 import io.intervalkv.protocol.message.Request.Prepare;
 import io.intervalkv.transport.testing.ScriptedCluster.Call;
@@ -101,18 +103,50 @@ class DeferredReadsTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void defersReadsOnASlowNetworkOnlyAfterALongSeriesWithoutASecondRound() {
+    commitFirstTransaction(20);
+    assertThat(countDeferrals(/* startIndex= */ 1, /* lowerOffset= */ 0, /* delayMillis= */ 20))
+        .isZero();
+    assertThat(countDeferrals(/* startIndex= */ 201, /* lowerOffset= */ 0, /* delayMillis= */ 20))
+        .isBetween(100, 150);
+    assertThat(countDeferrals(/* startIndex= */ 401, /* lowerOffset= */ 1, /* delayMillis= */ 20))
+        .isOne();
+  }
+
+  @Test
+  void defersNoReadIfAnotherReaderOfAWrittenKeyIsAboveItsValidity() {
+    commitFirstTransaction(0);
+    Transaction transaction = database.beginTransaction();
+    var values = transaction.getAllForUpdateAsync(List.of(KEY_1), List.of(KEY_2));
+    answerRead(2, createRead(20, VALID_THROUGH));
+    cluster
+        .getCalls(Request.Read.class)
+        .get(0)
+        .sendReply(
+            new Reply.ReadReply(List.of(createRead(10, VALID_THROUGH + 1)), false, VALID_THROUGH));
+    getResult(values);
+    transaction.put(KEY_1, VALUE);
+
+    assertThat(transaction.commitAsync()).isNotDone();
+    assertThat(hasPrepareForReader()).isTrue();
+  }
+
+  @Test
   void defersNoReadsWhileMostWouldNeedASecondRound() {
     commitFirstTransaction(0);
-    assertThat(countDeferrals(/* startIndex= */ 1, /* lowerOffset= */ 1)).isBetween(1, 15);
-    assertThat(countDeferrals(/* startIndex= */ 201, /* lowerOffset= */ 0)).isBetween(50, 150);
+    assertThat(countDeferrals(/* startIndex= */ 1, /* lowerOffset= */ 1, /* delayMillis= */ 0))
+        .isBetween(1, 15);
+    assertThat(countDeferrals(/* startIndex= */ 201, /* lowerOffset= */ 0, /* delayMillis= */ 0))
+        .isBetween(50, 150);
   }
 
   /** Commits 200 times, with a vote that starts {@code lowerOffset} above the read's validity. */
-  private int countDeferrals(int startIndex, int lowerOffset) {
+  private int countDeferrals(int startIndex, int lowerOffset, int delayMillis) {
     int deferralCount = 0;
     for (int index = startIndex; index < startIndex + 200; index++) {
       long validThrough = VALID_THROUGH + 10L * index;
       var result = startCommit(true, validThrough);
+      loop.advanceMillis(delayMillis);
       Prepare prepare = answerState(Prepare.class, 1, createVote(validThrough + lowerOffset));
       deferralCount += prepare.deferredReads() == null ? 0 : 1;
       if (hasPrepareForReader()) {

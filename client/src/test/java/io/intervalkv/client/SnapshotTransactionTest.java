@@ -151,7 +151,7 @@ class SnapshotTransactionTest extends ScriptedSessionFixture {
 
   private Request.Read answerReadInDoubt(int shardId, long version) {
     Call call = takeCall(Request.Read.class, shardId);
-    call.sendReply(new Reply.ReadReply(List.of(createRead(10, version)), true));
+    call.sendReply(new Reply.ReadReply(List.of(createRead(10, version)), true, 0));
     return (Request.Read) call.getRequest();
   }
 

@@ -48,23 +48,28 @@ public sealed interface Reply extends Encodable {
    *
    * @param isVersionInDoubt whether the leader has selected the version without an upper bound of
    *     the cluster time. It may then be below an acknowledged commit of another shard.
+   * @param maxReaderVersion what other transactions' reads of the claimed keys already require a
+   *     write by this attempt to exceed: 0 without a claim, and {@link Long#MAX_VALUE} if the
+   *     attempt lacks an intent. It only predicts a vote.
    */
-  record ReadReply(List<ReadResult> results, boolean isVersionInDoubt) implements Reply {
+  record ReadReply(List<ReadResult> results, boolean isVersionInDoubt, long maxReaderVersion)
+      implements Reply {
     public ReadReply(List<ReadResult> results) {
-      this(results, false);
+      this(results, false, 0);
     }
 
     @Override
     public void encode(BinaryWriter writer) {
-      encodeHeader(writer, isVersionInDoubt, results.size());
+      encodeHeader(writer, isVersionInDoubt, maxReaderVersion, results.size());
       results.forEach(result -> result.encode(writer));
     }
 
     /** Writes what precedes the results, for a sender that creates no reply object. */
     public static void encodeHeader(
-        BinaryWriter writer, boolean isVersionInDoubt, int resultCount) {
+        BinaryWriter writer, boolean isVersionInDoubt, long maxReaderVersion, int resultCount) {
       writer.writeByte(2);
       writer.writeBoolean(isVersionInDoubt);
+      writer.writeVarLong(maxReaderVersion);
       writer.writeVarLong(resultCount);
     }
   }
@@ -229,7 +234,9 @@ public sealed interface Reply extends Encodable {
       case 1 -> new StatusReply(NodeStatus.decode(reader));
       case 2 -> {
         boolean isVersionInDoubt = reader.readBoolean();
-        yield new ReadReply(reader.readList(ReadResult::decode), isVersionInDoubt);
+        long maxReaderVersion = reader.readVarLong();
+        yield new ReadReply(
+            reader.readList(ReadResult::decode), isVersionInDoubt, maxReaderVersion);
       }
       case 3 -> new StateReply(ParticipantState.decode(reader));
       case 4 -> new WatermarkReply(reader.readNonNegativeLong(), reader.readNonNegativeLong());

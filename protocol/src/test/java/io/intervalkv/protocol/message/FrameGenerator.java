@@ -147,7 +147,8 @@ public final class FrameGenerator {
                                 generateLong(),
                                 generateLong(),
                                 generateInt())))),
-            new Reply.ReadReply(generateList(this::generateReadResult), random.nextBoolean()),
+            new Reply.ReadReply(
+                generateList(this::generateReadResult), random.nextBoolean(), random.nextLong()),
             new Reply.StateReply(generateDecision()),
             new Reply.StateReply(generateVote()),
             new Reply.StateReply(new ParticipantState.Forgotten()),

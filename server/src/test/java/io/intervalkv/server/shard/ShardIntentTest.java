@@ -80,6 +80,20 @@ class ShardIntentTest {
   }
 
   @Test
+  void reportsWhatOtherReadsRequireOfTheOwnersWrite() {
+    long promisedVersion = shard.readLatest(key).getResult().validThrough();
+    shard.advanceMillis(1);
+    IntentClaim claim = createClaim();
+
+    Reply.ReadReply reply = (Reply.ReadReply) shard.readForUpdate(claim, key).reply;
+    Call unclaimedRead = shard.readForUpdate(createPlainClaim(/* isRenewed= */ false), key);
+    assertThat(reply.maxReaderVersion()).isEqualTo(promisedVersion);
+    shard.advanceMillis(16);
+    assertThat(((Reply.ReadReply) unclaimedRead.reply).maxReaderVersion())
+        .isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void nextOwnerReadsWhatThePreviousOneCommits() {
     IntentClaim first = createClaim();
     shard.readForUpdate(first, key);

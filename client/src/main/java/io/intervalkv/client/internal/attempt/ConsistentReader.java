@@ -593,6 +593,10 @@ public final class ConsistentReader {
         return false;
       }
       entry.read = result;
+      if (isFirstRead) {
+        // Only a claim exempts the attempt from the promise to its own read.
+        entry.maxReaderVersion = entry.isClaimed ? getMaxReaderVersion() : Long.MAX_VALUE;
+      }
       narrowView(result.validFrom(), result.validThrough());
       return true;
     }

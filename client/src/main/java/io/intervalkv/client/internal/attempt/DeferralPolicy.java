@@ -14,6 +14,13 @@ public final class DeferralPolicy {
   private static final long MAX_SHORTEST_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final double MAX_SECOND_ROUND_RATIO = 0.125;
+
+  /**
+   * With longer rounds, this many commits in a row must have needed no second one. At any ratio of
+   * such commits, under 0.15% of all then take a second round.
+   */
+  private static final int MIN_SINGLE_ROUND_COUNT = 256;
+
   private static final int RATIO_SMOOTHING_DIVISOR = 64;
   private static final int ROUND_SMOOTHING_DIVISOR = 256;
 
@@ -25,9 +32,13 @@ public final class DeferralPolicy {
 
   private double secondRoundRatio;
 
+  /** The commits since the last one that needed a second round. */
+  private long singleRoundCount;
+
   public boolean shouldDeferReads() {
     return shortestRoundNanos <= MAX_SHORTEST_ROUND_NANOS
-        && secondRoundRatio <= MAX_SECOND_ROUND_RATIO;
+        ? secondRoundRatio <= MAX_SECOND_ROUND_RATIO
+        : singleRoundCount >= MIN_SINGLE_ROUND_COUNT;
   }
 
   /** Records the time from the prepare requests of a commit to the last vote of its first round. */
@@ -40,6 +51,7 @@ public final class DeferralPolicy {
 
   /** Records a commit that could defer reads, whether or not it did. */
   public void recordCandidate(boolean needsSecondRound) {
+    singleRoundCount = needsSecondRound ? 0 : singleRoundCount + 1;
     secondRoundRatio += ((needsSecondRound ? 1 : 0) - secondRoundRatio) / RATIO_SMOOTHING_DIVISOR;
   }
 }

@@ -28,6 +28,9 @@ public final class KeyEntry {
   public boolean isRequested;
   public @Nullable ReadResult read;
 
+  /** The first read predicts that a write of the key must commit above this version. */
+  public long maxReaderVersion;
+
   /** Whether the first read of the key asks for its intent. */
   public boolean isClaimed;
 

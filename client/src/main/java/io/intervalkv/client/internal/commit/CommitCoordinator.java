@@ -133,18 +133,17 @@ final class CommitCoordinator {
   /** Returns null unless the attempt can probably commit within the validity of some reads. */
   private @Nullable DeferredReads findDeferrableReads(long sessionVersion) {
     long validThrough = Long.MAX_VALUE;
+    long maxReaderVersion = sessionVersion;
     long participantBits = 0;
     for (int index = 0; index < participants.size(); index++) {
       Participant participant = participants.get(index);
-      if (participant.overwritesUnclaimedRead) {
-        return null;
-      }
+      maxReaderVersion = Math.max(maxReaderVersion, participant.maxReaderVersion);
       if (participant.isDeferrable && index < DeferredReads.MAX_PARTICIPANT_COUNT) {
         validThrough = Math.min(validThrough, participant.validThrough);
         participantBits |= 1L << index;
       }
     }
-    return participantBits != 0 && validThrough > sessionVersion
+    return participantBits != 0 && validThrough > maxReaderVersion
         ? new DeferredReads(validThrough, participantBits)
         : null;
   }
@@ -344,8 +343,8 @@ final class CommitCoordinator {
 
     private long validThrough = Long.MAX_VALUE;
 
-    /** Such a write commits above the promise to its own read, and so above most other reads. */
-    private boolean overwritesUnclaimedRead;
+    /** The highest {@link KeyEntry#maxReaderVersion} of the modified keys. */
+    private long maxReaderVersion;
 
     private boolean isRequested;
 
@@ -357,7 +356,7 @@ final class CommitCoordinator {
       accesses.add(access);
       if (access.isWrite() || access.add() != null) {
         isDeferrable = false;
-        overwritesUnclaimedRead |= entry.read != null && !entry.isClaimed;
+        maxReaderVersion = Math.max(maxReaderVersion, entry.maxReaderVersion);
       } else {
         validThrough = Math.min(validThrough, Objects.requireNonNull(entry.read).validThrough());
       }

@@ -18,6 +18,7 @@ public abstract class KeyRead extends ReadScope.ShardRead {
   private final long atVersion;
   private List<Key> keys = List.of();
   private int resultCount;
+  private long maxReaderVersion;
 
   public KeyRead(ReadScope scope, int shardId, long atVersion) {
     super(scope, shardId);
@@ -30,6 +31,11 @@ public abstract class KeyRead extends ReadScope.ShardRead {
   /** Handles a reply that grants intents without results. Returns false if that is invalid. */
   protected boolean acceptGrant() {
     return false;
+  }
+
+  /** Returns the {@link Reply.ReadReply#maxReaderVersion} of the latest result. */
+  protected final long getMaxReaderVersion() {
+    return maxReaderVersion;
   }
 
   /** Runs after the last result. */
@@ -65,6 +71,7 @@ public abstract class KeyRead extends ReadScope.ShardRead {
     if (readReply.results().isEmpty()) {
       return acceptGrant();
     }
+    maxReaderVersion = readReply.maxReaderVersion();
     for (ReadResult result : readReply.results()) {
       if (!acceptResult(resultCount++, result)) {
         return true;

@@ -161,7 +161,7 @@ public final class KeyState extends CachedRow {
    * of reads. Its own promise does not bind it: it relies on that only through the session version
    * of its prepare request. An undecided reader with an upper bound counts with that bound.
    */
-  long getMaxReaderVersion(long intentOwnerId) {
+  public long getMaxReaderVersion(long intentOwnerId) {
     long version =
         intentLease != null && intentLease.getOwnerId() == intentOwnerId
             ? foreignReadVersion
