@@ -130,6 +130,10 @@ class ShardRecoveryTest {
 
   @Test
   void resolvesEarlyWhenVoteBlocksRead() {
+    checkEarlyResolution();
+  }
+
+  private void checkEarlyResolution() {
     shard.sendPrepare(shard.createHomeId(), write);
     Call read = shard.readLatest(key);
     shard.advanceMillis(120);
@@ -159,7 +163,7 @@ class ShardRecoveryTest {
   void keepsResolvingBlockingVotesEarlyAfterManyDeadClients() {
     for (int index = 0; index < 100; index++) {
       shard.sentRequests.clear();
-      resolvesEarlyWhenVoteBlocksRead();
+      checkEarlyResolution();
     }
   }
 
