@@ -59,6 +59,23 @@ Now a wait below 100 ms neither counts nor is refused, and shedding starts only 
 
 New scans start behind those that a full queue has refused. Before, the first scans of each batch drew high priorities and passed them, and 52 of 2,200 timed out with a mean wait of 6 s.
 
+## Calls wait before their body runs
+
+The window first bounded pending requests, at the first read of an attempt. Real processes showed three faults. These are single runs with 200 blocking sessions and a proxy on 4 cores, 3 nodes on
+4 others, and a burst from 5,000 to 36,000/s for 5 s. Other programs loaded the machine heavily.
+
+| State | Commits in the seconds of the burst | Cause |
+|---|---|---|
+| The window follows a timer | 1,111, 1,026, 583, 362, 2,409; no recovery in 5 s | Virtual callers run their timers up to 100 ms late on purpose. A slow network thus looked like a saturated session, and saturated carriers did not |
+| A new virtual thread is the probe | 122, 124, 580, 646, 710; within the limits after 5 s | A waiting call had run its body up to the first read, and had a timer. Its deep stack was deoptimized with the code of the first overload, and the compiler took 30% of the CPU |
+| The window counts calls, which wait in the start queue | 922, 1,095, 6,307, 4,159, 3,429; no recovery | A waiter that lost its draw moved to the queue of another shard, which counted as progress, so each poll moved the whole backlog: 15% of the CPU |
+| A waiter stays while its present shard refuses it | 2,337, 2,739, 4,397, 6,964, 4,519; no recovery | Collector pauses of 250 ms reset the count of rising periods. The generator's limit of one second of arrivals then looked like a fixed concurrency |
+| One flat period no longer resets the count | 1,088, 1,854, 1,524, 1,531, 793; within the limits after 3 s | 36,000 refusals a second and the compiler leave the carriers little time |
+
+A limit on the waiting calls replaced the limit on the rate of starts. With as many waiting as running calls, a saturated session's transactions took 260 ms in the simulator, so it is a quarter.
+Calls move through the window in convoys, and a target of 16 ms left the session 15% idle; it is 24 ms now.
+On 90 servers, a leader that was slow for a second after a takeover made most transactions fail. So a call that waits for only some shards is served if its turn comes within 930 ms.
+
 ## Not built
 
 - The gateway keeps its own bound on calls and its pacing of refusals, in front of the sessions' limiters. It sets no HTTP/2 stream limit.

@@ -61,7 +61,17 @@ public final class DatabaseFactory {
 
   private static LoopAccess createWatchedAccess(NettyEventLoop loop) {
     return new LoopAccess(
-        loop.getSessionLoop()::runUntilComplete,
+        new LoopAccess.BlockingRunner() {
+          @Override
+          public CompletableFuture<?> runUntilComplete(Supplier<CompletableFuture<?>> submission) {
+            return loop.getSessionLoop().runUntilComplete(submission);
+          }
+
+          @Override
+          public boolean tryStartVirtualThread(Runnable task) {
+            return loop.getSessionLoop().tryStartVirtualThread(task);
+          }
+        },
         loop.getRole(),
         createCounterSource(loop),
         loop::close,

@@ -91,7 +91,7 @@ final class LoopThreads {
 
     Waiter(Thread thread) {
       this.thread = thread;
-      this.isVirtual = SpinLock.isVirtual(thread);
+      this.isVirtual = VirtualThreads.isVirtual(thread);
     }
   }
 
@@ -129,6 +129,16 @@ final class LoopThreads {
 
   @Nullable Thread getRunner() {
     return runner;
+  }
+
+  boolean hasVirtualCallers() {
+    long nowNanos = work.getTimeNanos();
+    lock.lock();
+    try {
+      return wasCallerVirtual && nowNanos < callerPeriodEndNanos;
+    } finally {
+      lock.unlock();
+    }
   }
 
   /** Must follow the submission of each task. */

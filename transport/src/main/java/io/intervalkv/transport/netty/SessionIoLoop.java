@@ -75,6 +75,18 @@ public final class SessionIoLoop extends AbstractIoLoop {
     }
   }
 
+  /**
+   * Starts {@code task} on a virtual thread and returns true, if such threads have recently made
+   * the blocking calls.
+   */
+  public boolean tryStartVirtualThread(Runnable task) {
+    boolean hasVirtualCallers = threads.hasVirtualCallers();
+    if (hasVirtualCallers) {
+      VirtualThreads.startThread(task);
+    }
+    return hasVirtualCallers;
+  }
+
   /** Returns the thread that is running an iteration, or null. */
   public @Nullable Thread getRunningThread() {
     return threads.getRunner();

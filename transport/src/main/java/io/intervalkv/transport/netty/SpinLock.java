@@ -11,14 +11,10 @@ final class SpinLock {
 
   private final AtomicBoolean isLocked = new AtomicBoolean();
 
-  static boolean isVirtual(Thread thread) {
-    return thread.getClass().getName().equals("java.lang.VirtualThread");
-  }
-
   @SuppressWarnings("ThreadPriorityCheck") // The holder may be waiting for this core.
   void lock() {
     for (int count = 1; isLocked.get() || !isLocked.compareAndSet(false, true); count++) {
-      if (count % SPINS_PER_YIELD == 0 && !isVirtual(Thread.currentThread())) {
+      if (count % SPINS_PER_YIELD == 0 && !VirtualThreads.isVirtual(Thread.currentThread())) {
         Thread.yield();
       } else {
         Thread.onSpinWait();

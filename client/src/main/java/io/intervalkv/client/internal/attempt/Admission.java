@@ -5,7 +5,6 @@ import io.intervalkv.client.internal.limiter.AdmissionQueues;
 import io.intervalkv.client.internal.limiter.AdmissionQueues.Cause;
 import io.intervalkv.client.internal.limiter.AdmissionQueues.Resource;
 import io.intervalkv.client.internal.limiter.BurstBudget;
-import io.intervalkv.client.internal.limiter.SessionLoad;
 import io.intervalkv.client.internal.limiter.TransactionLimiter;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.Key;
@@ -44,11 +43,10 @@ public final class Admission extends AdmissionQueues.Waiter {
 
   private static final Resource BURST = new Resource(Cause.BURST, 0, false);
   private static final Resource SILENT_SHARD_BURST = new Resource(Cause.BURST, 1, false);
-  private static final Resource WINDOW = new Resource(Cause.WINDOW, 0, true);
   private static final Resource LARGE_COMMITS = new Resource(Cause.LARGE_COMMITS, 0, false);
 
   private final Session session;
-  private final SessionLoad load;
+  private final TransactionLimiter limiter;
   private final long timeoutNanos;
   private boolean isAdmitted;
   private int priority = RequestFrame.ADMITTED;
@@ -89,7 +87,7 @@ public final class Admission extends AdmissionQueues.Waiter {
   public Admission(Session session, long timeoutNanos, boolean isBulk) {
     this.timeoutNanos = timeoutNanos;
     this.session = session;
-    this.load = session.getLoad();
+    this.limiter = session.getLimiter();
     this.isBulk = isBulk;
   }
 
@@ -105,14 +103,6 @@ public final class Admission extends AdmissionQueues.Waiter {
   /** Exempts all later reads from refusals, so that an admitted transaction finishes. */
   public void finishFirstReads() {
     priority = RequestFrame.ADMITTED;
-    wakeWindowQueue();
-  }
-
-  private void wakeWindowQueue() {
-    if (!load.queues.isEmpty()
-        && load.window.isOpen(session.getRouter().getPendingRequestCount())) {
-      load.queues.wakeQueue(WINDOW);
-    }
   }
 
   /** Returns false if the caller must call {@link #deferAttempt} instead of reading the keys. */
@@ -133,23 +123,23 @@ public final class Admission extends AdmissionQueues.Waiter {
     Collection<KeyEntry> entries = accesses.getEntries();
     int weightedBytes = accesses.computeWeightedBytes();
     isBulk = weightedBytes >= FlowControlSettings.DEFAULT.minReservedBytes();
-    if (isBulk && (!load.hasLargeCommitCapacity() || isQueuedBehind(LARGE_COMMITS))) {
+    if (isBulk && (!limiter.hasLargeCommitCapacity() || isQueuedBehind(LARGE_COMMITS))) {
       return recordMissing(LARGE_COMMITS);
     }
     if (!isAdmitted) {
       boolean hasSilentShard = entries.stream().anyMatch(this::isShardSilent);
-      if (!load.burstBudget.hasToken(session.getNowNanos(), hasSilentShard)) {
+      if (!limiter.burstBudget.hasToken(session.getNowNanos(), hasSilentShard)) {
         return recordMissing(hasSilentShard ? SILENT_SHARD_BURST : BURST);
       }
       if (!tryAdmitAccesses(entries, this::findShardId, /* isRead= */ false)) {
         return false;
       }
       tokenCount = BurstBudget.computeTokenCount(entries.size());
-      load.burstBudget.takeTokens(tokenCount);
+      limiter.burstBudget.takeTokens(tokenCount);
     }
     if (isBulk) {
       largeCommitBytes = weightedBytes;
-      load.addLargeCommitBytes(weightedBytes);
+      limiter.addLargeCommitBytes(weightedBytes);
       largeCommitTimer = session.schedule(MAX_LARGE_COMMIT_NANOS, this::releaseLargeCommit);
     }
     return true;
@@ -168,19 +158,18 @@ public final class Admission extends AdmissionQueues.Waiter {
     }
     boolean isTooLate =
         remainingNanos < commitNanos
-            && (load.window.isLimiting(nowNanos)
+            && (limiter.window.isLimiting(nowNanos)
                 || findThreshold(accesses.getEntries(), this::findShardId, nowNanos) > 0);
-    load.window.recordTightCommit(isTooLate);
+    limiter.window.recordTightCommit(isTooLate);
     return isTooLate;
   }
 
   /** Reports the result of the commit. */
   public void finishCommit() {
     releaseLargeCommit();
-    wakeWindowQueue();
     if (tokenCount > 0) {
-      load.burstBudget.returnTokens(tokenCount, session.getNowNanos());
-      load.queues.wakeQueue(load.queues.hasWaiters(BURST) ? BURST : SILENT_SHARD_BURST);
+      limiter.burstBudget.returnTokens(tokenCount, session.getNowNanos());
+      limiter.queues.wakeQueue(limiter.queues.hasWaiters(BURST) ? BURST : SILENT_SHARD_BURST);
     }
   }
 
@@ -188,8 +177,8 @@ public final class Admission extends AdmissionQueues.Waiter {
     if (largeCommitTimer != null) {
       largeCommitTimer.cancel();
       largeCommitTimer = null;
-      load.addLargeCommitBytes(-largeCommitBytes);
-      load.queues.wakeQueue(LARGE_COMMITS);
+      limiter.addLargeCommitBytes(-largeCommitBytes);
+      limiter.queues.wakeQueue(LARGE_COMMITS);
     }
   }
 
@@ -206,31 +195,44 @@ public final class Admission extends AdmissionQueues.Waiter {
           && router.getOverdueNanos(shardId) > MIN_OUTAGE_NANOS) {
         return recordMissing(new Resource(Cause.OUTAGE, shardId, false));
       }
-      if (!load.queues.isEmpty() && isQueuedBehind(createOverload(Cause.THRESHOLD, shardId))) {
-        return recordMissing(createOverload(Cause.THRESHOLD, shardId));
+      if (!limiter.queues.isEmpty() && isQueuedBehind(createOverload(shardId))) {
+        slowestShardId = shardId;
+        return recordMissing(createOverload(shardId));
       }
     }
     long nowNanos = session.getNowNanos();
-    if ((!isBulk && isQueuedBehind(WINDOW))
-        || !load.window.hasCapacity(router.getPendingRequestCount(), timeoutNanos, nowNanos)) {
-      // The backlog of an outage stays in its queue, and so delays no transaction on other shards.
-      boolean isBacklog = missingResource != null && missingResource.cause() == Cause.OUTAGE;
-      missingResource = isBacklog ? missingResource : createOverload(Cause.WINDOW, 0);
+    priority = limiter.priorities.drawPriority(session.getLoop().getRandom(), nowNanos);
+    // A waiter that changed its queue although the present shard refuses it would cost CPU forever.
+    isAdmitted =
+        !(isWaitingForThreshold() && priority < getThreshold(slowestShardId, nowNanos))
+            && priority >= findThreshold(accesses, shardIdGetter, nowNanos);
+    if (isAdmitted) {
+      missingResource = null;
+      limiter.window.recordAttempt(nowNanos);
     } else {
-      priority = load.priorities.drawPriority(session.getLoop().getRandom(), nowNanos);
-      isAdmitted = priority >= findThreshold(accesses, shardIdGetter, nowNanos);
-      missingResource = isAdmitted ? null : createOverload(Cause.THRESHOLD, slowestShardId);
+      missingResource = createOverload(slowestShardId);
+      limiter.recordDeferral(this::areAllShardsOverloaded, nowNanos);
     }
-    load.recordAdmission(isAdmitted, nowNanos);
     return isAdmitted;
   }
 
-  private Resource createOverload(Cause cause, int shardId) {
-    return new Resource(cause, shardId, /* isSheddable= */ !isBulk);
+  private boolean isWaitingForThreshold() {
+    return isResuming && missingResource != null && missingResource.cause() == Cause.THRESHOLD;
+  }
+
+  private boolean areAllShardsOverloaded() {
+    ShardRouter router = session.getRouter();
+    return router.getClusterMap().getDataShards().stream()
+        .map(shard -> router.getLeaderLoad(shard.shardId()))
+        .allMatch(leaderLoad -> leaderLoad.getAdmissionThreshold(session.getNowNanos()) > 0);
+  }
+
+  private Resource createOverload(int shardId) {
+    return new Resource(Cause.THRESHOLD, shardId, /* isSheddable= */ !isBulk);
   }
 
   private boolean isQueuedBehind(Resource resource) {
-    return !isResuming && load.queues.hasWaiters(resource);
+    return !isResuming && limiter.queues.hasWaiters(resource);
   }
 
   private boolean recordMissing(Resource resource) {
@@ -244,17 +246,22 @@ public final class Admission extends AdmissionQueues.Waiter {
     int maxThreshold = -1;
     for (T access : accesses) {
       int shardId = shardIdGetter.applyAsInt(access);
-      int threshold = session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(nowNanos);
-      // The threshold of a leader that is too overloaded to reply is out of date.
-      if ((threshold > 0 || isResuming) && session.getRouter().getOverdueNanos(shardId) > 0) {
-        threshold = Integer.MAX_VALUE;
-      }
+      int threshold = getThreshold(shardId, nowNanos);
       if (threshold > maxThreshold) {
         maxThreshold = threshold;
         slowestShardId = shardId;
       }
     }
     return maxThreshold;
+  }
+
+  private int getThreshold(int shardId, long nowNanos) {
+    int threshold = session.getRouter().getLeaderLoad(shardId).getAdmissionThreshold(nowNanos);
+    // The threshold of a leader that is too overloaded to reply is out of date.
+    boolean isStale =
+        (threshold > 0 || isWaitingForThreshold())
+            && session.getRouter().getOverdueNanos(shardId) > 0;
+    return isStale ? Integer.MAX_VALUE : threshold;
   }
 
   private int findShardId(KeyEntry entry) {
@@ -277,7 +284,7 @@ public final class Admission extends AdmissionQueues.Waiter {
     boolean isRefusedByNode = missingResource == null;
     if (missingResource == null) {
       isAdmitted = false;
-      missingResource = createOverload(Cause.THRESHOLD, slowestShardId);
+      missingResource = createOverload(slowestShardId);
     }
     Resource resource = missingResource;
     // The wait of finished reads is no part of a later one.
@@ -285,11 +292,11 @@ public final class Admission extends AdmissionQueues.Waiter {
       waitStartNanos = session.getNowNanos();
     }
     boolean isRefused =
-        resource.cause() == Cause.OUTAGE ? !session.getLimiter().hasOutageCapacity() : shouldShed();
+        resource.cause() == Cause.OUTAGE ? !limiter.hasOutageCapacity() : shouldShed();
     if (isRefused) {
       expiryTimer = session.schedule(0, () -> endWait(createRefusal()));
     } else {
-      load.queues.addWaiter(this, resource, isRefusedByNode);
+      limiter.queues.addWaiter(this, resource, isRefusedByNode);
       long endNanos =
           resource.cause() == Cause.OUTAGE ? deadlineNanos : computeRefusalNanos(deadlineNanos);
       expiryTimer = session.schedule(session.getRemainingNanos(endNanos), this::expireWait);
@@ -331,16 +338,13 @@ public final class Admission extends AdmissionQueues.Waiter {
   private boolean shouldShed() {
     long waitNanos = session.getNowNanos() - waitStartNanos;
     return Objects.requireNonNull(missingResource).isSheddable()
-        && session
-            .getLimiter()
-            .shedding
-            .shouldRefuse(timeoutNanos, waitNanos, load.window.isBounded());
+        && limiter.shouldShed(timeoutNanos, waitNanos);
   }
 
   private void expireWait() {
     Resource resource = Objects.requireNonNull(missingResource);
     if (resource.isSheddable()) {
-      session.getLimiter().shedding.recordExpiry();
+      limiter.shedding.recordExpiry();
     }
     endWait(
         resource.cause() == Cause.OUTAGE
@@ -372,7 +376,6 @@ public final class Admission extends AdmissionQueues.Waiter {
     String reason =
         switch (resource.cause()) {
           case THRESHOLD -> describeThreshold(resource.shardId());
-          case WINDOW -> "the session or its machine is overloaded";
           case OUTAGE ->
               "shard " + resource.shardId() + " is unavailable, and too many calls wait for it";
           case BURST -> "the session has too many unanswered commits without reads";

@@ -31,12 +31,13 @@ final class CompletionWait implements ForkJoinPool.ManagedBlocker {
     future.whenComplete((value, error) -> latch.countDown());
   }
 
-  /** Leaves the interrupt status set. */
-  void awaitUninterruptibly() {
+  /** Leaves the interrupt status set. An interrupt restarts the timeout. */
+  void awaitUninterruptibly(long timeoutNanos) {
     boolean isInterrupted = false;
-    while (signal.getCount() > 0) {
+    while (true) {
       try {
-        awaitCompletion(Long.MAX_VALUE);
+        awaitCompletion(timeoutNanos);
+        break;
       } catch (InterruptedException exception) {
         isInterrupted = true;
       }

@@ -19,17 +19,24 @@ public final class Futures {
    */
   public static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
     awaitCompletion(future);
-    try {
-      return future.join();
-    } catch (CompletionException exception) {
-      throw throwUnchanged(Objects.requireNonNullElse(exception.getCause(), exception));
+    if (future.isCompletedExceptionally()) {
+      // Unlike join, this creates no CompletionException, whose stack trace costs more than a
+      // refusal.
+      Throwable error = Objects.requireNonNull(future.handle((value, cause) -> cause).join());
+      boolean isWrapper = error instanceof CompletionException && error.getCause() != null;
+      throw throwUnchanged(isWrapper ? error.getCause() : error);
     }
+    return future.join();
   }
 
   /** Ignores interrupts, and leaves the interrupt status set. */
   public static void awaitCompletion(CompletableFuture<?> future) {
+    awaitCompletion(future, Long.MAX_VALUE);
+  }
+
+  public static void awaitCompletion(CompletableFuture<?> future, long timeoutNanos) {
     if (!future.isDone()) {
-      new CompletionWait(future, () -> {}).awaitUninterruptibly();
+      new CompletionWait(future, () -> {}).awaitUninterruptibly(timeoutNanos);
     }
   }
 

@@ -126,7 +126,7 @@ abstract sealed class GuardedFuture<T extends @Nullable Object> extends Completa
   @Override
   public final T join() {
     if (!isDone()) {
-      createWait().awaitUninterruptibly();
+      createWait().awaitUninterruptibly(Long.MAX_VALUE);
     }
     return super.join();
   }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,6 @@ public final class AdmissionQueues {
   public enum Cause {
     /** A threshold of a shard's leader, or of the proxy. */
     THRESHOLD,
-    /** The {@link RequestWindow}. */
-    WINDOW,
     /** A shard that does not answer. */
     OUTAGE,
     /** The slow start of commits without reads. */
@@ -55,6 +54,7 @@ public final class AdmissionQueues {
     protected final void leaveQueue() {
       if (queue != null) {
         queue.waiters.remove(this);
+        queue.countWaiters(-1);
         queue = null;
       }
     }
@@ -62,12 +62,28 @@ public final class AdmissionQueues {
 
   private final EventLoop loop;
   private final SheddingRule shedding;
+  private final CallWindow window;
+  private final StartQueue startQueue;
   private final Map<Resource, Queue> queues = new HashMap<>();
   private long lastSequenceNumber;
 
-  AdmissionQueues(EventLoop loop, SheddingRule shedding) {
+  // Any thread may read these.
+  private final AtomicInteger waiterCount = new AtomicInteger();
+  private final AtomicInteger sheddableCount = new AtomicInteger();
+
+  AdmissionQueues(EventLoop loop, SheddingRule shedding, CallWindow window, StartQueue startQueue) {
     this.loop = loop;
     this.shedding = shedding;
+    this.window = window;
+    this.startQueue = startQueue;
+  }
+
+  int getWaiterCount() {
+    return waiterCount.get();
+  }
+
+  int getSheddableCount() {
+    return sheddableCount.get();
   }
 
   public boolean isEmpty() {
@@ -91,6 +107,7 @@ public final class AdmissionQueues {
     }
     waiter.queue = queue;
     queue.waiters.add(waiter);
+    queue.countWaiters(1);
     if (isRefusedByNode) {
       queue.reduceBatch();
     }
@@ -137,13 +154,22 @@ public final class AdmissionQueues {
           });
     }
 
+    void countWaiters(int count) {
+      waiterCount.addAndGet(count);
+      sheddableCount.addAndGet(resource.isSheddable ? count : 0);
+      startQueue.wakeQueue();
+    }
+
     void reduceBatch() {
       batchCount = Math.max(MIN_BATCH_COUNT, batchCount / 4);
     }
 
     void resumeWaiters() {
       int resumedCount = 0;
-      while (resumedCount < batchCount && !waiters.isEmpty() && tryResumeNext()) {
+      while (resumedCount < batchCount
+          && !waiters.isEmpty()
+          && window.checkOpen(Long.MAX_VALUE, loop.getMonotonicNanos())
+          && tryResumeNext()) {
         resumedCount++;
         progressNanos = loop.getMonotonicNanos();
       }

@@ -7,13 +7,14 @@ import java.util.function.IntSupplier;
 /**
  * Decides whether the excess of an overload waits or is refused. Waiting slows down a fixed
  * concurrency and spreads a finite burst, and the count of their open calls rises only in one step.
- * If it keeps rising, waiting only adds latency. Confined to the loop, except {@link #isShedding}.
+ * If it keeps rising, waiting only adds latency. Confined to the loop, except {@link #isShedding}
+ * and {@link #recordRefusal}.
  */
 public final class SheddingRule {
-  /** One step can span two periods. */
+  /** One step can span two periods. As many periods in a row without a rise cancel the count. */
   private static final int MIN_RISING_PERIOD_COUNT = 3;
 
-  private static final long MAX_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long MAX_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(310);
   private static final int MIN_PERIODS_PER_TIMEOUT = 8;
   private static final int MIN_RISE_DIVISOR = 16;
 
@@ -23,22 +24,34 @@ public final class SheddingRule {
   /** A backlog that delays no call by this many periods costs less than its refusal. */
   private static final int MIN_WAIT_PERIOD_COUNT = 2;
 
+  /** With {@link Scope#SOME_SHARDS}, no call is refused before this many periods. */
+  private static final int PARTIAL_WAIT_PERIOD_COUNT = 3;
+
   /** A wait below this fraction of a period is neither a sign of an overload nor shed. */
   private static final int SHORT_WAIT_DIVISOR = 4;
 
   /** A pause of the process, or a few admissions in a row, do not end an overload. */
   private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** What is overloaded. */
+  enum Scope {
+    SESSION,
+    ALL_SHARDS,
+    /** A leader has often just taken over, and soon serves the backlog. */
+    SOME_SHARDS
+  }
+
   private final EventLoop loop;
   private final IntSupplier openCallCounter;
   private long periodNanos;
   private long periodStartNanos;
-  private int periodStartCallCount;
+  private int peakCallCount;
+  private int flatPeriodCount;
   private int expiredCount;
   private int risingPeriodCount;
   private boolean hasLocalWait;
   private boolean hasLongWait;
-  private long overloadEndNanos;
+  private volatile long overloadEndNanos;
   private volatile long sheddingEndNanos;
 
   SheddingRule(EventLoop loop, IntSupplier openCallCounter) {
@@ -54,18 +67,25 @@ public final class SheddingRule {
   /**
    * Reports that a call is still not admitted after {@code waitNanos}, and returns whether to
    * refuse it.
-   *
-   * @param isLocal whether the session's own loop is saturated
    */
-  public boolean shouldRefuse(long timeoutNanos, long waitNanos, boolean isLocal) {
+  boolean shouldRefuse(long timeoutNanos, long waitNanos, Scope scope) {
     if (waitNanos < computePeriodNanos(timeoutNanos) / SHORT_WAIT_DIVISOR) {
       return false;
     }
     long nowNanos = loop.getMonotonicNanos();
-    recordWait(timeoutNanos, waitNanos, isLocal, nowNanos >= overloadEndNanos);
-    boolean isShedding = isShedding();
-    overloadEndNanos = nowNanos + (isShedding ? MAX_GAP_NANOS : MAX_PERIOD_NANOS);
-    return isShedding;
+    recordWait(timeoutNanos, waitNanos, scope == Scope.SESSION, nowNanos >= overloadEndNanos);
+    overloadEndNanos = nowNanos + MAX_GAP_NANOS;
+    return isShedding()
+        && (scope != Scope.SOME_SHARDS
+            || isUrgent()
+            || waitNanos >= PARTIAL_WAIT_PERIOD_COUNT * computePeriodNanos(timeoutNanos));
+  }
+
+  /**
+   * A saturated loop also slows the thread that submits a finite burst, which then takes longer.
+   */
+  private boolean isUrgent() {
+    return openCallCounter.getAsInt() > LARGE_CALL_COUNT && !hasLocalWait;
   }
 
   /**
@@ -80,6 +100,18 @@ public final class SheddingRule {
         /* waitNanos= */ timeoutNanos,
         /* isLocal= */ true,
         !isContinued && nowNanos >= overloadEndNanos);
+  }
+
+  /** Returns whether the session sheds, and a call has waited for an eighth of its timeout. */
+  boolean isOverdue(long timeoutNanos, long waitNanos) {
+    return waitNanos >= timeoutNanos / MIN_PERIODS_PER_TIMEOUT && isShedding();
+  }
+
+  /** Reports that a new call was refused because enough others wait for their admission. */
+  void recordRefusal() {
+    long endNanos = loop.getMonotonicNanos() + MAX_GAP_NANOS;
+    overloadEndNanos = endNanos;
+    sheddingEndNanos = endNanos;
   }
 
   /** Reports the refusal of a call that waited too long. It would otherwise still be open. */
@@ -104,17 +136,20 @@ public final class SheddingRule {
     periodNanos = isNewOverload ? callPeriodNanos : Math.max(periodNanos, callPeriodNanos);
     hasLocalWait = isLocal || (hasLocalWait && !isNewOverload);
     int callCount = openCallCounter.getAsInt();
-    // A saturated loop also slows the thread that submits a finite burst, which then takes longer.
-    boolean isUrgent = callCount > LARGE_CALL_COUNT && !hasLocalWait;
-    long lengthNanos = periodNanos / (isUrgent ? 4 : 1);
+    long lengthNanos = periodNanos / (isUrgent() ? 4 : 1);
     hasLongWait =
         waitNanos >= MIN_WAIT_PERIOD_COUNT * lengthNanos || (hasLongWait && !isNewOverload);
     if (isNewOverload || nowNanos - periodStartNanos >= lengthNanos) {
       boolean hasRisen =
-          callCount + expiredCount
-              > periodStartCallCount + 1 + periodStartCallCount / MIN_RISE_DIVISOR;
-      risingPeriodCount = hasRisen && !isNewOverload ? risingPeriodCount + 1 : 0;
-      periodStartCallCount = callCount;
+          callCount + expiredCount > peakCallCount + 1 + peakCallCount / MIN_RISE_DIVISOR;
+      flatPeriodCount = hasRisen ? 0 : flatPeriodCount + 1;
+      if (isNewOverload || flatPeriodCount >= MIN_RISING_PERIOD_COUNT) {
+        risingPeriodCount = 0;
+        peakCallCount = callCount;
+      } else if (hasRisen) {
+        risingPeriodCount++;
+        peakCallCount = callCount;
+      }
       expiredCount = 0;
       periodStartNanos = nowNanos;
     }

@@ -8,63 +8,78 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * The calls of other threads that a session's loop has yet to start, with the earliest deadline
- * first. The loop takes a slice of them per iteration, so that they delay neither its replies nor
- * its timers. Lock-free.
+ * The calls that a session has yet to start, with the earliest deadline first. They wait for the
+ * {@link CallWindow}, and the loop takes a slice of them per iteration, so that they delay neither
+ * its replies nor its timers. Lock-free.
  */
 public final class StartQueue {
   private static final int MAX_SLICE_START_COUNT = 128;
   private static final long MAX_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  /** While the session sheds, a call waits only for this fraction of its timeout. */
-  private static final int SHED_TIMEOUT_DIVISOR = 8;
+  /** A closed window is checked after the end of each call, and at this interval. */
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Exactly one of the two handlers runs. */
   public record Call(Runnable startHandler, Consumer<DatabaseOverloadedException> refusalHandler) {}
 
   private record Entry(
-      Call call, long timeoutNanos, long shedNanos, long refusalNanos, long sequenceNumber) {}
+      Call call, long arrivalNanos, long timeoutNanos, long refusalNanos, long sequenceNumber) {}
 
   private final EventLoop loop;
   private final SheddingRule shedding;
+  private final CallWindow window;
   private final ConcurrentSkipListSet<Entry> entries =
       new ConcurrentSkipListSet<>(
           Comparator.comparingLong(Entry::refusalNanos).thenComparingLong(Entry::sequenceNumber));
-  private final AtomicInteger callCount = new AtomicInteger();
+  private final AtomicInteger callCount;
+  private final BooleanSupplier shardBacklogCheck;
   private final AtomicLong nextSequenceNumber = new AtomicLong();
-  private final AtomicBoolean isSlicePending = new AtomicBoolean();
-  private volatile boolean isClosed;
 
-  StartQueue(EventLoop loop, SheddingRule shedding) {
+  /** Stays true while the next slice waits for the window. */
+  private final AtomicBoolean isSlicePending = new AtomicBoolean();
+
+  private final AtomicBoolean isWaitingForWindow = new AtomicBoolean();
+  private volatile boolean isClosed;
+  private boolean isPollScheduled;
+
+  /**
+   * @param callCount is kept equal to the count of the queued calls
+   * @param shardBacklogCheck returns whether a new call would only wait for its shards, which costs
+   *     more
+   */
+  StartQueue(
+      EventLoop loop,
+      SheddingRule shedding,
+      CallWindow window,
+      AtomicInteger callCount,
+      BooleanSupplier shardBacklogCheck) {
+    this.shardBacklogCheck = shardBacklogCheck;
     this.loop = loop;
     this.shedding = shedding;
-  }
-
-  int getCallCount() {
-    return callCount.get();
+    this.window = window;
+    this.callCount = callCount;
   }
 
   /** Starts {@code call} on this thread if the queue is closed. */
   public void addCall(Call call, long deadlineNanos) {
     long nowNanos = loop.getMonotonicNanos();
     long refusalNanos = TransactionLimiter.computeRefusalNanos(nowNanos, deadlineNanos);
-    long timeoutNanos = deadlineNanos - nowNanos;
-    Entry entry =
+    entries.add(
         new Entry(
             call,
-            timeoutNanos,
-            nowNanos + timeoutNanos / SHED_TIMEOUT_DIVISOR,
+            nowNanos,
+            deadlineNanos - nowNanos,
             refusalNanos,
-            nextSequenceNumber.getAndIncrement());
-    entries.add(entry);
+            nextSequenceNumber.getAndIncrement()));
     callCount.incrementAndGet();
     if (isClosed) {
       close();
     } else if (!isSlicePending.getAndSet(true)) {
-      scheduleFirstSlice();
+      scheduleSlice(/* hasBacklog= */ false);
     }
   }
 
@@ -76,9 +91,16 @@ public final class StartQueue {
     }
   }
 
-  private void scheduleFirstSlice() {
+  /** Reports that the window may have opened. */
+  void wakeQueue() {
+    if (isWaitingForWindow.get() && isWaitingForWindow.getAndSet(false) && !isClosed) {
+      scheduleSlice(/* hasBacklog= */ true);
+    }
+  }
+
+  private void scheduleSlice(boolean hasBacklog) {
     try {
-      loop.execute(() -> runSlice(/* hasBacklog= */ false));
+      loop.execute(() -> runSlice(hasBacklog));
     } catch (Throwable error) {
       isSlicePending.set(false); // Otherwise later calls would wait forever.
       throw error;
@@ -99,16 +121,34 @@ public final class StartQueue {
             && nowNanos < endNanos
             && (entry = entries.pollFirst()) != null;
         nowNanos = loop.getMonotonicNanos()) {
-      callCount.decrementAndGet();
       timeoutNanos = entry.timeoutNanos;
+      long waitNanos = nowNanos - entry.arrivalNanos;
       boolean isLate =
-          nowNanos >= entry.refusalNanos || (nowNanos >= entry.shedNanos && shedding.isShedding());
-      if (hasBacklog && isLate) {
+          hasBacklog
+              && (nowNanos >= entry.refusalNanos || shedding.isOverdue(timeoutNanos, waitNanos));
+      boolean isStarted =
+          !isLate && !shardBacklogCheck.getAsBoolean() && window.checkOpen(timeoutNanos, nowNanos);
+      if (isLate) {
         shedding.recordExpiry();
-        entry.call.refusalHandler().accept(createRefusal());
-      } else {
+      } else if (!isStarted
+          && !shedding.shouldRefuse(
+              timeoutNanos,
+              waitNanos,
+              window.isBounded() ? SheddingRule.Scope.SESSION : SheddingRule.Scope.ALL_SHARDS)) {
+        entries.add(entry);
+        waitForWindow(Math.min(POLL_INTERVAL_NANOS, timeoutNanos / 16));
+        return;
+      }
+      callCount.decrementAndGet();
+      if (isStarted) {
         entry.call.startHandler().run();
         startCount++;
+      } else {
+        entry
+            .call
+            .refusalHandler()
+            .accept(
+                createRefusal(!shardBacklogCheck.getAsBoolean(), "the call did not start in time"));
       }
     }
     isSlicePending.set(false);
@@ -121,8 +161,26 @@ public final class StartQueue {
     }
   }
 
-  private static DatabaseOverloadedException createRefusal() {
+  private void waitForWindow(long pollDelayNanos) {
+    isWaitingForWindow.set(true);
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      loop.schedule(
+          pollDelayNanos,
+          () -> {
+            isPollScheduled = false;
+            wakeQueue();
+          });
+    }
+  }
+
+  /** {@code isLocal} is false if the session waits for an overload that affects all shards. */
+  DatabaseOverloadedException createRefusal(boolean isLocal, String effect) {
     return new DatabaseOverloadedException(
-        "the session is overloaded; its thread did not start the call in time");
+        (isLocal || window.isBounded()
+                ? "the session or its machine is"
+                : "the proxy, or the leaders of all shards, are")
+            + " overloaded; "
+            + effect);
   }
 }

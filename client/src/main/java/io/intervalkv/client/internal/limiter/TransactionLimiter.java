@@ -1,19 +1,24 @@
 package io.intervalkv.client.internal.limiter;
 
 import io.intervalkv.client.DatabaseOverloadedException;
+import io.intervalkv.client.internal.future.Futures;
+import io.intervalkv.client.internal.limiter.SheddingRule.Scope;
+import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the open calls of a session, whether they wait or run. It accepts or refuses a new call on
- * the calling thread, before its body runs. Lock-free. See docs/flow-control.md.
+ * Decides which calls of a session run, wait or are refused. It accepts or refuses a new call on
+ * the calling thread, without a lock and before its body runs. An accepted call may then wait in
+ * the {@link StartQueue} for the session, and in the {@link AdmissionQueues} for its shards. See
+ * docs/flow-control.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks only decrement counters.
 public final class TransactionLimiter {
@@ -26,7 +31,15 @@ public final class TransactionLimiter {
   /** A session that sheds queues this many calls, so that its loop stays busy. */
   private static final int MAX_SHEDDING_QUEUE_COUNT = 1024;
 
-  private static final long MAX_START_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /**
+   * In an overload that affects all calls, this many may wait, or a quarter of the running ones.
+   */
+  private static final int MIN_SHEDDING_QUEUE_COUNT = 4;
+
+  /** More large commits would only compete for the same queues of the nodes. */
+  private static final long MAX_LARGE_COMMIT_BYTES = 32 << 20;
+
+  private static final long OVERLOAD_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** The part of a short timeout that is left for the transaction itself. */
@@ -55,20 +68,40 @@ public final class TransactionLimiter {
 
   public final StartQueue startQueue;
   public final SheddingRule shedding;
+  public final CallWindow window;
+
+  // Confined to the loop.
+  public final AdmissionQueues queues;
+  public final BurstBudget burstBudget;
+  public final Priorities priorities = new Priorities();
+  private long largeCommitBytes;
+  private long overloadCheckNanos = Long.MIN_VALUE;
+
   private final EventLoop loop;
   private final long maxCallCount;
   private final long maxValueBytes;
   private final AtomicInteger callCount = new AtomicInteger();
+  private final AtomicInteger queuedCallCount = new AtomicInteger();
   private final Map<Class<?>, BodyMemory> memoryByBodyClass = new ConcurrentHashMap<>();
-  private final AtomicLong nextStartNanos = new AtomicLong();
-  private volatile long startIntervalNanos;
+  private volatile boolean isClusterOverloaded;
 
-  public TransactionLimiter(EventLoop loop, long maxHeapBytes) {
+  /**
+   * @param virtualThreadStarter see {@link DelayProbe}
+   */
+  public TransactionLimiter(
+      EventLoop loop, long maxHeapBytes, Predicate<Runnable> virtualThreadStarter) {
     this.loop = loop;
     maxCallCount = maxHeapBytes / 2 / CALL_BYTES;
     maxValueBytes = maxHeapBytes / 4;
     shedding = new SheddingRule(loop, callCount::get);
-    startQueue = new StartQueue(loop, shedding);
+    window =
+        new CallWindow(
+            new DelayProbe(loop, virtualThreadStarter),
+            this::getRunningCount,
+            loop.getMonotonicNanos());
+    startQueue = new StartQueue(loop, shedding, window, queuedCallCount, () -> hasEnoughWaiters(0));
+    queues = new AdmissionQueues(loop, shedding, window, startQueue);
+    burstBudget = new BurstBudget(loop.getMonotonicNanos());
   }
 
   /**
@@ -95,8 +128,12 @@ public final class TransactionLimiter {
       return new DatabaseOverloadedException(
           "the session is overloaded; its open calls have reached their share of the heap");
     }
-    if (shedding.isShedding()
-        && (startQueue.getCallCount() >= MAX_SHEDDING_QUEUE_COUNT || !tryTakeStartTime())) {
+    if (shedding.isShedding() && hasEnoughWaiters(queuedCallCount.get())) {
+      shedding.recordRefusal();
+      return startQueue.createRefusal(
+          /* isLocal= */ false, "calls keep arriving faster than they can be served");
+    }
+    if (shedding.isShedding() && queuedCallCount.get() >= MAX_SHEDDING_QUEUE_COUNT) {
       return new DatabaseOverloadedException(
           "the session is overloaded; calls keep arriving faster than it can start them");
     }
@@ -104,21 +141,51 @@ public final class TransactionLimiter {
     return null;
   }
 
-  /** Like {@link #tryAcceptCall}, but waits for memory, because that slows its caller down. */
+  /** Returns whether an overload affects every call, and enough wait for any free capacity. */
+  private boolean hasEnoughWaiters(int queuedCount) {
+    int waitingCount = queuedCount + queues.getSheddableCount();
+    return (window.isBounded() || isClusterOverloaded)
+        && waitingCount >= Math.max(MIN_SHEDDING_QUEUE_COUNT, getRunningCount() / 4);
+  }
+
+  /** Returns whether a new call may bypass the {@link StartQueue}. Must precede its acceptance. */
+  public boolean canStartAtOnce(long deadlineNanos) {
+    return queuedCallCount.get() == 0
+        && !hasEnoughWaiters(0)
+        && window.isOpen(deadlineNanos - loop.getMonotonicNanos());
+  }
+
+  /**
+   * Like {@link #tryAcceptCall}, but waits for memory and for the {@link CallWindow}, because that
+   * slows its caller down.
+   *
+   * @param acceptanceListener runs before the wait for the window, unless the call is refused
+   */
   public @Nullable DatabaseOverloadedException acceptBlockingCall(
-      CompletableFuture<?> result, BodyMemory memory, long deadlineNanos) {
+      CompletableFuture<?> result,
+      BodyMemory memory,
+      long deadlineNanos,
+      Runnable acceptanceListener) {
     if (isFull(memory)) {
       long refusalNanos = computeRefusalNanos(loop.getMonotonicNanos(), deadlineNanos);
-      boolean isInterrupted = false;
       while (isFull(memory) && !result.isDone() && loop.getMonotonicNanos() < refusalNanos) {
-        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
-        isInterrupted |= Thread.interrupted();
-      }
-      if (isInterrupted) {
-        Thread.currentThread().interrupt();
+        Futures.awaitCompletion(result, POLL_INTERVAL_NANOS);
       }
     }
-    return tryAcceptCall(result, memory);
+    boolean canStart = canStartAtOnce(deadlineNanos);
+    DatabaseOverloadedException refusal = tryAcceptCall(result, memory);
+    if (refusal != null) {
+      return refusal;
+    }
+    acceptanceListener.run();
+    if (canStart) {
+      return null;
+    }
+    CompletableFuture<@Nullable DatabaseOverloadedException> start =
+        result.handle((value, error) -> null);
+    startQueue.addCall(
+        new StartQueue.Call(() -> start.complete(null), start::complete), deadlineNanos);
+    return Futures.awaitResult(start);
   }
 
   /** Counts a call until {@code result} is complete, without applying any bound. */
@@ -134,9 +201,38 @@ public final class TransactionLimiter {
     return callCount.get() <= maxCallCount / 2;
   }
 
-  /** While the session sheds, it refuses calls whose mean interval is below {@code nanos}. */
-  void setStartInterval(long nanos) {
-    startIntervalNanos = Math.min(nanos, MAX_START_BURST_NANOS);
+  /**
+   * Reports that a threshold has deferred an attempt. If all shards have one, the limiter needs no
+   * keys to refuse the excess.
+   */
+  public void recordDeferral(BooleanSupplier clusterOverloadCheck, long nowNanos) {
+    if (nowNanos >= overloadCheckNanos) {
+      overloadCheckNanos = nowNanos + OVERLOAD_CHECK_INTERVAL_NANOS;
+      isClusterOverloaded = clusterOverloadCheck.getAsBoolean();
+    }
+  }
+
+  /** Returns whether to refuse an attempt that has waited for a threshold for {@code waitNanos}. */
+  public boolean shouldShed(long timeoutNanos, long waitNanos) {
+    return shedding.shouldRefuse(
+        timeoutNanos,
+        waitNanos,
+        window.isBounded()
+            ? Scope.SESSION
+            : isClusterOverloaded ? Scope.ALL_SHARDS : Scope.SOME_SHARDS);
+  }
+
+  public boolean hasLargeCommitCapacity() {
+    return largeCommitBytes < MAX_LARGE_COMMIT_BYTES;
+  }
+
+  /** {@code sizeBytes} is negative at the end of a large commit. */
+  public void addLargeCommitBytes(int sizeBytes) {
+    largeCommitBytes += sizeBytes;
+  }
+
+  private int getRunningCount() {
+    return callCount.get() - queuedCallCount.get() - queues.getWaiterCount();
   }
 
   private boolean addCalls(@Nullable BodyMemory memory, int count) {
@@ -144,20 +240,14 @@ public final class TransactionLimiter {
     if (memory != null) {
       memory.callCount.addAndGet(count);
     }
+    if (count < 0) {
+      startQueue.wakeQueue();
+    }
     return true;
   }
 
   private boolean isFull(@Nullable BodyMemory memory) {
     return callCount.get() >= maxCallCount
         || (memory != null && (long) memory.callCount.get() * memory.valueBytes > maxValueBytes);
-  }
-
-  private boolean tryTakeStartTime() {
-    long nowNanos = loop.getMonotonicNanos();
-    if (nextStartNanos.get() > nowNanos + MAX_START_BURST_NANOS) {
-      return false;
-    }
-    nextStartNanos.updateAndGet(nanos -> Math.max(nanos, nowNanos) + startIntervalNanos);
-    return true;
   }
 }

@@ -24,5 +24,10 @@ public record LoopAccess(
   /** See {@link io.intervalkv.transport.netty.SessionIoLoop#runUntilComplete}. */
   public interface BlockingRunner {
     CompletableFuture<?> runUntilComplete(Supplier<CompletableFuture<?>> submission);
+
+    /** See {@link io.intervalkv.transport.netty.SessionIoLoop#tryStartVirtualThread}. */
+    default boolean tryStartVirtualThread(Runnable task) {
+      return false;
+    }
   }
 }

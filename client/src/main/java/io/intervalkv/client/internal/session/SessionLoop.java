@@ -6,7 +6,6 @@ import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.internal.future.CommitGate;
 import io.intervalkv.client.internal.future.FutureRuntime;
 import io.intervalkv.client.internal.future.Futures;
-import io.intervalkv.client.internal.limiter.SessionLoad;
 import io.intervalkv.client.internal.limiter.StartQueue;
 import io.intervalkv.client.internal.limiter.TransactionLimiter;
 import io.intervalkv.protocol.cluster.AccessRole;
@@ -29,7 +28,6 @@ abstract class SessionLoop {
   private final LoopAccess access;
   private final ShardRouter router;
   private final TransactionLimiter limiter;
-  private final SessionLoad load;
   private final OpenCalls openCalls = new OpenCalls();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile @Nullable String mismatchMessage;
@@ -41,15 +39,10 @@ abstract class SessionLoop {
     this.loop = loop;
     this.access = access;
     this.router = router;
-    this.limiter = new TransactionLimiter(loop, maxHeapBytes);
-    this.load = new SessionLoad(loop, limiter, () -> areAllShardsOverloaded(router, loop));
-  }
-
-  private static boolean areAllShardsOverloaded(ShardRouter router, EventLoop loop) {
-    long nowNanos = loop.getMonotonicNanos();
-    return router.getClusterMap().getDataShards().stream()
-        .allMatch(
-            shard -> router.getLeaderLoad(shard.shardId()).getAdmissionThreshold(nowNanos) > 0);
+    LoopAccess.BlockingRunner runner = access.blockingRunner();
+    this.limiter =
+        new TransactionLimiter(
+            loop, maxHeapBytes, task -> runner != null && runner.tryStartVirtualThread(task));
   }
 
   public long getNowNanos() {
@@ -66,10 +59,6 @@ abstract class SessionLoop {
 
   public TransactionLimiter getLimiter() {
     return limiter;
-  }
-
-  public SessionLoad getLoad() {
-    return load;
   }
 
   public FutureRuntime getFutureRuntime() {
@@ -112,9 +101,10 @@ abstract class SessionLoop {
   }
 
   /**
-   * Starts a transaction or a snapshot read: in a task if this is the loop's thread, and otherwise
-   * through the {@link StartQueue}. Its start handler must call {@link #runOperation}. It runs on
-   * the calling thread only if the session is closed, but the refusal handler may always do so.
+   * Starts a transaction or a snapshot read: in a task if this is the loop's thread and no call
+   * waits, and otherwise through the {@link StartQueue}. Its start handler must call {@link
+   * #runOperation}. It runs on the calling thread only if the session is closed, but the refusal
+   * handler may always do so.
    */
   public void submitNewCall(
       CompletableFuture<?> result,
@@ -125,8 +115,9 @@ abstract class SessionLoop {
       call.startHandler().run();
       return;
     }
+    boolean canStart = isLoopThread() && limiter.canStartAtOnce(deadlineNanos);
     DatabaseOverloadedException refusal = limiter.tryAcceptCall(result, memory);
-    if (isLoopThread()) {
+    if (refusal == null ? canStart : isLoopThread()) {
       loop.execute(
           refusal == null ? call.startHandler() : () -> call.refusalHandler().accept(refusal));
     } else if (refusal == null) {

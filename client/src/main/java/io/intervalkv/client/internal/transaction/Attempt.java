@@ -41,7 +41,9 @@ import org.slf4j.LoggerFactory;
 public final class Attempt extends AttemptState implements Transaction, TracedTransaction {
   private static final Logger LOGGER = LoggerFactory.getLogger(Attempt.class);
 
-  /** Null if a runner has passed the limiter, and for an attempt that began on the loop. */
+  /**
+   * Null if a runner has passed the limiter, and for an attempt that began on an unsaturated loop.
+   */
   private final @Nullable AttemptStart attemptStart;
 
   private volatile @Nullable Consumer<CommitResult> resultListener;
@@ -50,7 +52,9 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
       Session session, AttemptContext context, int attemptNumber, @Nullable CommitGate runnerGate) {
     super(session, context, attemptNumber, runnerGate);
     this.attemptStart =
-        context.hasRunner() || session.isLoopThread() ? null : new AttemptStart(session);
+        context.hasRunner() || (session.isLoopThread() && !session.getLimiter().window.isBounded())
+            ? null
+            : new AttemptStart(session);
   }
 
   @Override

@@ -97,12 +97,17 @@ public final class TransactionRunner<T extends @Nullable Object> {
     }
     CallGroup.addCall(context.getOptions(), result, gate);
     DatabaseOverloadedException refusal =
-        session.getLimiter().acceptBlockingCall(result, bodyMemory, context.getDeadlineNanos());
+        session
+            .getLimiter()
+            .acceptBlockingCall(
+                result,
+                bodyMemory,
+                context.getDeadlineNanos(),
+                () -> session.watchCall(result, gate));
     if (refusal != null) {
       result.completeExceptionally(refusal);
       return result;
     }
-    session.watchCall(result, gate);
     while (checkRunning()) {
       Attempt attempt = createAttempt();
       CompletableFuture<Boolean> attemptEnd = result.handle((value, error) -> true);

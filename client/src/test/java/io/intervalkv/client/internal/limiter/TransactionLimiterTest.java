@@ -2,6 +2,7 @@ package io.intervalkv.client.internal.limiter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.client.internal.limiter.SheddingRule.Scope;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,7 +18,8 @@ class TransactionLimiterTest {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final TransactionLimiter limiter = new TransactionLimiter(loop, 2048L * MAX_CALL_COUNT);
+  private final TransactionLimiter limiter =
+      new TransactionLimiter(loop, 2048L * MAX_CALL_COUNT, task -> false);
   private final ArrayDeque<CompletableFuture<Boolean>> openCalls = new ArrayDeque<>();
   private final List<Integer> startedIndexes = new ArrayList<>();
 
@@ -41,7 +43,7 @@ class TransactionLimiterTest {
       endCalls(endedCount);
       addCalls(addedCount);
       long waitNanos = Duration.ofMillis(100L * step).toNanos();
-      limiter.shedding.shouldRefuse(TIMEOUT_NANOS, waitNanos, /* isLocal= */ false);
+      limiter.shedding.shouldRefuse(TIMEOUT_NANOS, waitNanos, Scope.ALL_SHARDS);
     }
 
     assertThat(limiter.shedding.isShedding()).isEqualTo(isSheddingExpected);
@@ -56,9 +58,21 @@ class TransactionLimiterTest {
     for (int step = 0; step < 40; step++) {
       loop.advanceClocks(Duration.ofMillis(100));
       addCalls(20);
-      long waitNanos = Duration.ofMillis(700).toNanos();
-      assertThat(limiter.shedding.shouldRefuse(TIMEOUT_NANOS, waitNanos, false)).isFalse();
+      long waitNanos = Duration.ofMillis(600).toNanos();
+      assertThat(limiter.shedding.shouldRefuse(TIMEOUT_NANOS, waitNanos, Scope.ALL_SHARDS))
+          .isFalse();
     }
+  }
+
+  @Test
+  void servesABacklogOf900MillisecondsWhileOnlySomeShardsAreOverloaded() {
+    for (int step = 0; step < 40; step++) {
+      loop.advanceClocks(Duration.ofMillis(100));
+      addCalls(20);
+      assertThat(limiter.shouldShed(TIMEOUT_NANOS, Duration.ofMillis(900).toNanos())).isFalse();
+    }
+
+    assertThat(limiter.shouldShed(TIMEOUT_NANOS, Duration.ofSeconds(1).toNanos())).isTrue();
   }
 
   @Test
