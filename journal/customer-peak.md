@@ -85,3 +85,7 @@ A second series changed one thing at a time from the last row. The hosts became 
 - **Hot keys set the end-to-end p99,** at 155 to 170 ms beside a commit p99 of 55 ms and 0.7% aborts. By arithmetic, the key of rank k gets 70 / k^0.45 writes a second, and 12% of the transactions meet a key that is claimed or held for a cycle of 60 ms.
 - About every 20 s, one of the 30 leaders lost an election, mostly in a second in which it wrote 30 to 65 MB of flushes and compactions. Each cost 2 s with a p99 above 200 ms.
 - One of 90 nodes crashed inside the JVM's collector, in the second in which a profiler was attached to it.
+
+## The third question
+
+With one reply per round, one socket per peer and the session limiter: which intervals are best, and what does a failover cost? Then, on nine servers: where does a successor's time go in its first seconds?
