@@ -9,10 +9,14 @@ import java.util.function.IntSupplier;
  * the request in it. See journal/pacing.md.
  */
 public final class IterationPacer {
-  private static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(90);
+  /**
+   * Allows a client machine 5,000 writes a second. With their replies and acknowledgements, more
+   * would queue in the network for longer than they save. See journal/customer-peak.md.
+   */
+  public static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(200);
 
   /** Each packet also costs a node a handoff to each of its loops, however few the nodes are. */
-  private static final int MIN_COUNTED_WRITES = 16;
+  private static final long MIN_WRITE_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(1440);
 
   /** A client with few requests in flight has nothing to batch, and would only lose time. */
   private static final long NANOS_PER_PENDING_REQUEST = TimeUnit.MICROSECONDS.toNanos(10);
@@ -43,10 +47,10 @@ public final class IterationPacer {
     if (writeCount == 0 || pendingRequestCount < MIN_PENDING_REQUESTS) {
       return 0;
     }
-    int countedWrites = Math.max(MIN_COUNTED_WRITES, writeCount);
+    long costNanos = Math.max(MIN_WRITE_COST_NANOS, writeCount * NANOS_PER_WRITE);
     return Math.min(
         MAX_INTERVAL_NANOS,
-        Math.min(countedWrites * NANOS_PER_WRITE, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
+        Math.min(costNanos, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
   }
 
   public boolean isWriteDue(long nowNanos) {

@@ -12,7 +12,7 @@ class IterationPacerTest {
     "one transaction at a time is not delayed, 8, 8, 0",
     "a few concurrent transactions are hardly delayed, 3, 50, 500",
     "a busy client of a small cluster counts the minimum of writes, 3, 500, 1440",
-    "a busy client of a medium cluster is limited by its writes, 30, 500, 2700",
+    "a busy client of a medium cluster is limited by its writes, 30, 1000, 6000",
     "a busy client of a large cluster is limited by the maximum, 90, 1000, 8000"
   })
   void computesInterval(String scenario, int writeCount, int pendingCount, long expectedMicros) {

@@ -1,5 +1,6 @@
 package io.intervalkv.transport.netty;
 
+import io.intervalkv.protocol.runtime.IterationPacer;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -8,10 +9,10 @@ import java.util.concurrent.TimeUnit;
  * keep a fixed packet rate, however many nodes lead. Thread-safe. See journal/multiplexing.md.
  */
 final class PassClock {
-  /** 7,500 writes a second and their replies. A machine slows down above 17,000 packets. */
-  static final long NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(134);
+  /** The share of a pass for each implied write, and for each pair of active sessions. */
+  private static final long NANOS_PER_SESSION_UNIT = TimeUnit.MICROSECONDS.toNanos(134);
 
-  static final long MAX_PASS_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+  static final long MAX_PASS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Many sessions lengthen the pass like further writes, because their replies share wake-ups. */
   private static final int SESSIONS_PER_WRITE = 6;
@@ -45,16 +46,16 @@ final class PassClock {
     if (nowNanos < endNanos) {
       return;
     }
-    meanCostNanos += (writeCount * NANOS_PER_WRITE - meanCostNanos) / SMOOTHING_DIVISOR;
+    meanCostNanos += (writeCount * IterationPacer.NANOS_PER_WRITE - meanCostNanos) / SMOOTHING_DIVISOR;
     writeCount = 0;
     long impliedCount = Math.min(activeSessionCount / SESSIONS_PER_WRITE, MAX_IMPLIED_WRITE_COUNT);
     long newPassNanos =
         Math.min(
-            Math.max(meanCostNanos, Math.max(1, impliedCount) * NANOS_PER_WRITE),
+            Math.max(meanCostNanos, Math.max(1, impliedCount) * NANOS_PER_SESSION_UNIT),
             // A few sessions cannot reach the packet rate, and would only lose time.
             Math.min(
                 MAX_PASS_NANOS,
-                activeSessionCount * Math.max(0, activeSessionCount - 1) * NANOS_PER_WRITE / 2));
+                activeSessionCount * Math.max(0, activeSessionCount - 1) * NANOS_PER_SESSION_UNIT / 2));
     passNanos = newPassNanos;
     endNanos = (nowNanos - endNanos < newPassNanos ? endNanos : nowNanos) + newPassNanos;
   }

@@ -24,7 +24,7 @@ class PassClockTest {
       IntStream.range(0, nodeCount).forEach(index -> clock.addWrite());
     }
 
-    assertThat(writeCount).isBetween(7300, 7600);
+    assertThat(writeCount).isBetween(4900, 5100);
   }
 
   @Test
