@@ -36,6 +36,12 @@ public record RequestFrame(
   public static final long MEMBER_WATCH_ID = Long.MAX_VALUE - 1;
 
   /**
+   * The id of a {@link Request.GetClusterMap} that only tests the connection. The node answers it
+   * with a short failure, because all sessions may test a slow leader at once.
+   */
+  public static final long PROBE_ID = Long.MAX_VALUE - 2;
+
+  /**
    * The fields that few requests set. All other frames share one instance.
    *
    * @param unreachableEndpoint {@link Endpoints#NONE}, or an endpoint that the sender cannot reach.

@@ -49,8 +49,7 @@ public final class IterationPacer {
     }
     long costNanos = Math.max(MIN_WRITE_COST_NANOS, writeCount * NANOS_PER_WRITE);
     return Math.min(
-        MAX_INTERVAL_NANOS,
-        Math.min(costNanos, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
+        MAX_INTERVAL_NANOS, Math.min(costNanos, pendingRequestCount * NANOS_PER_PENDING_REQUEST));
   }
 
   public boolean isWriteDue(long nowNanos) {

@@ -484,7 +484,7 @@ final class LoopRuntime
     return map.getEpoch() == 1
         && !damageMonitor.hasLostLog()
         && !replicas.isEmpty()
-        && replicas.stream().allMatch(replica -> replica.getStatus().term() == 0);
+        && replicas.stream().allMatch(replica -> replica.getTerm() == 0);
   }
 
   @Override

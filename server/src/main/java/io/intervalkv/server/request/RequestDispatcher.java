@@ -27,6 +27,7 @@ public final class RequestDispatcher {
   private static final Reply QUEUE_FULL =
       new Reply.Failure(ErrorCode.QUEUE_FULL, "the node has too many unanswered requests");
   private static final Reply NOT_ADMITTED = new Reply.Failure(ErrorCode.NOT_ADMITTED, "overload");
+  private static final Reply PROBE_REPLY = new Reply.Failure(ErrorCode.NOT_READY, "");
   private static final Reply NOT_STARTED =
       new Reply.Failure(
           ErrorCode.NOT_READY,
@@ -164,6 +165,8 @@ public final class RequestDispatcher {
         host.countEvent("requests_not_admitted");
         request.sendReply(NOT_ADMITTED);
       }
+      case Request.GetClusterMap _ when frame.requestId() == RequestFrame.PROBE_ID ->
+          request.sendReply(PROBE_REPLY);
       case Request.GetClusterMap _ when host.isForming() -> request.sendReply(NOT_STARTED);
       case Request.GetClusterMap _ -> {
         if (frame.requestId() == RequestFrame.MEMBER_WATCH_ID) {

@@ -46,7 +46,8 @@ final class PassClock {
     if (nowNanos < endNanos) {
       return;
     }
-    meanCostNanos += (writeCount * IterationPacer.NANOS_PER_WRITE - meanCostNanos) / SMOOTHING_DIVISOR;
+    meanCostNanos +=
+        (writeCount * IterationPacer.NANOS_PER_WRITE - meanCostNanos) / SMOOTHING_DIVISOR;
     writeCount = 0;
     long impliedCount = Math.min(activeSessionCount / SESSIONS_PER_WRITE, MAX_IMPLIED_WRITE_COUNT);
     long newPassNanos =
@@ -55,7 +56,10 @@ final class PassClock {
             // A few sessions cannot reach the packet rate, and would only lose time.
             Math.min(
                 MAX_PASS_NANOS,
-                activeSessionCount * Math.max(0, activeSessionCount - 1) * NANOS_PER_SESSION_UNIT / 2));
+                activeSessionCount
+                    * Math.max(0, activeSessionCount - 1)
+                    * NANOS_PER_SESSION_UNIT
+                    / 2));
     passNanos = newPassNanos;
     endNanos = (nowNanos - endNanos < newPassNanos ? endNanos : nowNanos) + newPassNanos;
   }

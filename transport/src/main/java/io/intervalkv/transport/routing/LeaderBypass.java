@@ -1,6 +1,7 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class LeaderBypass {
   private static final long NANOS_PER_PENDING_REQUEST = TimeUnit.MICROSECONDS.toNanos(500);
 
   private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final RequestFrame PROBE =
+      new RequestFrame(RequestFrame.PROBE_ID, 0, 0, new Request.GetClusterMap());
 
   private @Nullable RequestChannel unreachableLeader;
   private @Nullable RequestChannel probedLeader;
@@ -48,7 +52,7 @@ final class LeaderBypass {
 
   private void sendProbe(RequestChannel leader, long nowNanos) {
     lastProbeNanos = nowNanos;
-    leader.trySend(ClusterMapRefresher.MAP_REQUEST, nowNanos);
+    leader.trySend(PROBE, nowNanos);
   }
 
   void stopRelaying() {

@@ -36,6 +36,12 @@ public final class ShardRouter implements ShardRequester {
   /** Longer than a failover, so that the failure of a node does not make all clients search. */
   private static final long MAP_SEARCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+  /**
+   * Applies while other leaders reply, and so would report a later epoch. The searches of all
+   * sessions would turn one slow leader into packets for every node.
+   */
+  private static final long INFORMED_MAP_SEARCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** A healthy leader replies meanwhile, and so ends the silence of its route. */
   private static final long ABANDONED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -62,6 +68,7 @@ public final class ShardRouter implements ShardRequester {
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
   private long initialMinPreferredVersion;
+  private long lastLeaderReplyNanos;
 
   /**
    * Creates a router for a known map. It opens no connection before the first request.
@@ -423,9 +430,12 @@ public final class ShardRouter implements ShardRequester {
 
   /** The replicas may have moved, and their former nodes may be gone. */
   private void searchMapIfSilent(ShardRoute route, long nowNanos) {
+    long delayNanos =
+        nowNanos - lastLeaderReplyNanos < MAP_SEARCH_DELAY_NANOS && lastLeaderReplyNanos != 0
+            ? INFORMED_MAP_SEARCH_DELAY_NANOS
+            : MAP_SEARCH_DELAY_NANOS;
     if (route.areAllReplicasUnreachable()
-        || route.getSilenceNanos(nowNanos)
-            > MAP_SEARCH_DELAY_NANOS + route.getExpectedDelayNanos()) {
+        || route.getSilenceNanos(nowNanos) > delayNanos + route.getExpectedDelayNanos()) {
       refresher.searchMapIfDue();
     }
   }
@@ -499,6 +509,9 @@ public final class ShardRouter implements ShardRequester {
           && retryRequest(request, channel, failure, frame.mapEpoch(), nowNanos)) {
         sweepTimer.scheduleSweep(request.route, nowNanos);
         return;
+      }
+      if (reply instanceof Reply.ReadReply || reply instanceof Reply.StateReply) {
+        lastLeaderReplyNanos = nowNanos;
       }
       requests.removeRequest(request);
       request.route.completeRequest(request, channel, !(reply instanceof Reply.Failure), nowNanos);

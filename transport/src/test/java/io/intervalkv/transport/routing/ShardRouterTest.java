@@ -332,6 +332,26 @@ class ShardRouterTest {
   }
 
   @Test
+  void postponesTheSearchForAMapWhileOtherLeadersReply() {
+    Request read = new Request.Read(0, Request.Read.LATEST, List.of(Key.of("key")));
+    cluster.script =
+        call -> {
+          if (call.getShardId() == 2) {
+            call.sendReply(new Reply.ReadReply(List.of(), false, 0));
+          }
+        };
+    router.sendRequest(1, read, loop.getNanosAfterMillis(9000), handler);
+    for (int index = 0; index < 40; index++) {
+      if (index == 28) {
+        assertThat(cluster.mapRequestCount).as("after 2.8 s").isZero();
+      }
+      router.sendRequest(2, read, loop.getNanosAfterMillis(2000), handler);
+      loop.advanceMillis(100);
+    }
+    assertThat(cluster.mapRequestCount).isPositive();
+  }
+
+  @Test
   void blamesNoFollowerForARequestThatWaitsForAKey() {
     cluster.script =
         call -> {
