@@ -22,9 +22,9 @@ public final class Futures {
     if (future.isCompletedExceptionally()) {
       // Unlike join, this creates no CompletionException, whose stack trace costs more than a
       // refusal.
-      Throwable error = Objects.requireNonNull(future.handle((value, cause) -> cause).join());
-      boolean isWrapper = error instanceof CompletionException && error.getCause() != null;
-      throw throwUnchanged(isWrapper ? error.getCause() : error);
+      Throwable error = Objects.requireNonNull(future.handle((value, failure) -> failure).join());
+      Throwable cause = error instanceof CompletionException ? error.getCause() : null;
+      throw throwUnchanged(cause == null ? error : cause);
     }
     return future.join();
   }
