@@ -1,5 +1,7 @@
 package io.intervalkv.server.runtime;
 
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import java.util.random.RandomGenerator;
@@ -57,6 +59,11 @@ final class GuardedEventLoop implements EventLoop {
   @Override
   public void execute(Runnable task) {
     delegate.execute(guardTask(task));
+  }
+
+  /** See {@link NettyEventLoop#executeBlocking}. */
+  void executeBlocking(Supplier<Runnable> call, Executor fallback) {
+    delegate.executeBlocking(() -> guardTask(call.get()), fallback);
   }
 
   @Override

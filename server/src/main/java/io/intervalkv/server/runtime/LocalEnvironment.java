@@ -91,7 +91,7 @@ final class LocalEnvironment implements NodeEnvironment {
             loop,
             (address, handshake, listener) ->
                 nettyLoop.connect(address, handshake, new GuardedListener(listener, loop)),
-            new LogWriteExecutor(nettyLoop, createExecutor(name + "-log", 1, loop::execute)),
+            new LogWriteExecutor(loop, createExecutor(name + "-log", 1, loop::execute)),
             stateExecutors,
             directory.openLogDirectory(loops.size()),
             engine,

@@ -16,24 +16,24 @@ final class LogWriteExecutor implements BlockingExecutor {
 
   private static final int SMOOTHING_DIVISOR = 16;
 
-  private final NettyEventLoop loop;
+  private final GuardedEventLoop loop;
   private final ThreadExecutor logThread;
 
   /** Written by each task, before the callback that permits the next one. */
   private long smoothedTaskNanos;
 
-  LogWriteExecutor(NettyEventLoop loop, ThreadExecutor logThread) {
+  LogWriteExecutor(GuardedEventLoop loop, ThreadExecutor logThread) {
     this.loop = loop;
     this.logThread = logThread;
   }
 
   @Override
   public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-    Runnable job = logThread.createJob(() -> runTimedTask(task), callback);
+    Supplier<T> timedTask = () -> runTimedTask(task);
     if (smoothedTaskNanos < MAX_INLINE_NANOS) {
-      loop.executeBlocking(job, logThread);
+      loop.executeBlocking(() -> logThread.runTask(timedTask, callback), logThread);
     } else {
-      logThread.execute(job);
+      logThread.submit(timedTask, callback);
     }
   }
 

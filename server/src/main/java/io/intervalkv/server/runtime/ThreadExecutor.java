@@ -30,27 +30,32 @@ final class ThreadExecutor implements BlockingExecutor, Executor, AutoCloseable 
 
   @Override
   public <T> void submit(Supplier<T> task, Consumer<T> callback) {
-    execute(createJob(task, callback));
+    execute(() -> callbackExecutor.execute(runTask(task, callback)));
   }
 
-  /** Returns what runs {@code task} on any thread, and passes on its result or its failure. */
-  <T> Runnable createJob(Supplier<T> task, Consumer<T> callback) {
-    return () -> {
-      if (!guard.admitTask()) {
-        return;
-      }
-      try {
+  /** Runs {@code task} on this thread, and returns what passes its result on, if it has one. */
+  <T> Runnable runTask(Supplier<T> task, Consumer<T> callback) {
+    try {
+      if (guard.admitTask()) {
         T result = task.get();
-        callbackExecutor.execute(() -> callback.accept(result));
-      } catch (Throwable error) {
-        guard.reportFailure(error);
+        return () -> callback.accept(result);
       }
-    };
+    } catch (Throwable error) {
+      guard.reportFailure(error);
+    }
+    return () -> {};
   }
 
   @Override
   public void execute(Runnable job) {
-    threads.execute(job);
+    threads.execute(
+        () -> {
+          try {
+            job.run();
+          } catch (Throwable error) {
+            guard.reportFailure(error);
+          }
+        });
   }
 
   /** Waits for the running tasks, which may use native resources that are closed next. */

@@ -54,6 +54,11 @@ abstract class AbstractIoLoop extends AbstractScheduledEventExecutor implements 
     return tasks.poll();
   }
 
+  /** Must be followed by {@link #handleNewTask}. After the shutdown, {@code task} never runs. */
+  final void addTask(Runnable task) {
+    tasks.add(task);
+  }
+
   /** The caller must then run the queued tasks. */
   final void rejectLaterTasks() {
     isShutdown = true;

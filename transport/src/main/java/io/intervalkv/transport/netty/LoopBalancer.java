@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoopBalancer {
   /** Two workers merge if the sum of their utilizations is below this. */
-  static final double MAX_MERGED_UTILIZATION = 0.55;
+  static final double MAX_MERGED_UTILIZATION = 0.65;
 
   /** Not above the utilization at which a node gives up leaderships. */
   static final double MIN_SPLIT_UTILIZATION = 0.7;

@@ -16,11 +16,6 @@ import java.util.concurrent.Executor;
  * sleeps while the {@link LoopBalancer} lets another one run that loop. See journal/rounds.md.
  */
 final class LoopWorker implements ThreadAwareExecutor {
-  /** More syncs in series take longer than a handoff to other threads. */
-  private static final int MAX_INLINE_CALL_COUNT = 2;
-
-  private record BlockingCall(Runnable task, Executor fallback) {}
-
   final DeferringIoHandler ioHandler;
   final WorkerLoad load = new WorkerLoad();
 
@@ -29,7 +24,9 @@ final class LoopWorker implements ThreadAwareExecutor {
   private final WaitContext waitContext = new WaitContext();
   private final List<MovableIoLoop> loops = new ArrayList<>();
   private final Queue<MovableIoLoop> arrivingLoops = new ConcurrentLinkedQueue<>();
-  private final Queue<BlockingCall> blockingCalls = new ArrayDeque<>();
+  private final List<BlockingCallGroup.Call> blockingCalls = new ArrayList<>();
+
+  private boolean isBalancingDue;
 
   /** Guarded by this. */
   private boolean isClosed;
@@ -62,11 +59,10 @@ final class LoopWorker implements ThreadAwareExecutor {
   }
 
   /** See {@link NettyEventLoop#executeBlocking}. */
-  void addBlockingCall(Runnable task, Executor fallback) {
-    if (mayBlock()) {
-      blockingCalls.add(new BlockingCall(task, fallback));
-    } else {
-      fallback.execute(task);
+  void addBlockingCall(BlockingCallGroup.Call call) {
+    blockingCalls.add(call);
+    if (loops.size() == 1 && !mayBlock()) {
+      startBlockingCalls(/* mayRunInline= */ false);
     }
   }
 
@@ -86,10 +82,11 @@ final class LoopWorker implements ThreadAwareExecutor {
   private void runStep() {
     try {
       if (!blockingCalls.isEmpty()) {
-        runBlockingCall();
+        startBlockingCalls(mayBlock() && threads.prepareStandby());
       } else if (loops.contains(homeLoop) && homeLoop.isShuttingDown()) {
         terminate();
       } else {
+        balanceLoopsIfDue();
         moveLoops();
         ioHandler.handleInput(waitContext, isDeferring());
         runIteration();
@@ -99,13 +96,15 @@ final class LoopWorker implements ThreadAwareExecutor {
     }
   }
 
-  private void runBlockingCall() {
-    if (blockingCalls.size() > MAX_INLINE_CALL_COUNT || !threads.prepareStandby()) {
-      for (BlockingCall call; (call = blockingCalls.poll()) != null; ) {
-        call.fallback().execute(call.task());
-      }
-    } else {
-      threads.runBlockingCall(blockingCalls.remove().task());
+  private void startBlockingCalls(boolean mayRunInline) {
+    List<BlockingCallGroup.Call> calls = List.copyOf(blockingCalls);
+    blockingCalls.clear();
+    BlockingCallGroup group = new BlockingCallGroup(calls, homeLoop.loop.group.minWriteDelayNanos);
+    for (BlockingCallGroup.Call call : calls.subList(mayRunInline ? 1 : 0, calls.size())) {
+      call.fallback().execute(() -> group.runCall(call));
+    }
+    if (mayRunInline) {
+      threads.runBlockingCall(() -> group.runCall(calls.get(0)));
     }
   }
 
@@ -140,11 +139,15 @@ final class LoopWorker implements ThreadAwareExecutor {
     }
     loops.get(0).loop.pauseAfterIteration(endNanos - startNanos);
     if (homeLoop.loop.group.balancer.isEnabled() && load.recordIteration(startNanos, endNanos)) {
-      balanceLoops();
+      isBalancingDue = true;
     }
   }
 
-  private void balanceLoops() {
+  private void balanceLoopsIfDue() {
+    if (!isBalancingDue) {
+      return;
+    }
+    isBalancingDue = false;
     LoopWorker target = homeLoop.loop.group.balancer.selectWorker(this, loops.size());
     if (target == null) {
       sendGuestsHome();
@@ -203,7 +206,6 @@ final class LoopWorker implements ThreadAwareExecutor {
       while (homeLoop.hasQueuedTasks()) {
         runIteration();
       }
-      blockingCalls.forEach(call -> call.fallback().execute(call.task()));
       homeLoop.discardTimers();
       homeLoop.closeChannels();
     } finally {

@@ -1,5 +1,6 @@
 package io.intervalkv.transport.netty;
 
+import java.util.function.Supplier;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -240,12 +241,16 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   }
 
   /**
-   * Runs a blocking {@code task} that is expected to be brief, and that must not use the loop's
-   * state. If no loop of the group has rounds and one thread runs them all, that thread runs it
-   * after the present iteration, which saves two wake-ups. Otherwise {@code fallback} runs it.
+   * Runs {@code call}, and then its result as a task of this loop. The call may block briefly, and
+   * must neither throw nor use the loop's state. It runs on {@code fallback}, unless one thread runs
+   * all loops of the group and none has rounds. That thread then runs one such call itself after
+   * the present iteration, which saves two wake-ups.
    */
-  public void executeBlocking(Runnable task, Executor fallback) {
-    getMovableLoop().getWorker().addBlockingCall(task, fallback);
+  public void executeBlocking(Supplier<Runnable> call, Executor fallback) {
+    MovableIoLoop movableLoop = getMovableLoop();
+    movableLoop
+        .getWorker()
+        .addBlockingCall(new BlockingCallGroup.Call(movableLoop, call, fallback));
   }
 
   /** Sets {@link Handshake#isAdministrative} for all later connections. */

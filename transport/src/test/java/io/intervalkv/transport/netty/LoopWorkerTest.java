@@ -39,7 +39,7 @@ class LoopWorkerTest {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
-  private final List<NettyEventLoop> loops = createLoops();
+  private List<NettyEventLoop> loops = createLoops(WriteScheduler.MIN_DELAY_NANOS);
 
   @AfterEach
   void closeLoops() {
@@ -148,8 +148,57 @@ class LoopWorkerTest {
     assertThat(tryInlineCall(() -> {})).isNull();
   }
 
-  private List<NettyEventLoop> createLoops() {
-    LoopGroup group = new LoopGroup();
+  @Test
+  void completesTheBlockingCallsOfOneIterationTogether() {
+    closeLoops();
+    loops = createLoops(TimeUnit.HOURS.toNanos(1));
+    List<CompletableFuture<Void>> completions = new ArrayList<>();
+    List<Runnable> jobs = startCallsInOneIteration(completions);
+
+    for (Runnable job : jobs) {
+      loops.forEach(loop -> callOnLoop(loop, Thread::currentThread));
+      assertThat(completions).noneMatch(CompletableFuture::isDone);
+      job.run();
+    }
+
+    completions.forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void completesTheOtherBlockingCallsWhileOneStalls() {
+    List<CompletableFuture<Void>> completions = new ArrayList<>();
+    List<Runnable> jobs = startCallsInOneIteration(completions);
+
+    for (int index = 0; index < LOOP_COUNT; index++) {
+      jobs.get(index).run();
+      int expectedCount = index + 1;
+      while (completions.stream().filter(CompletableFuture::isDone).count() < expectedCount) {
+        LockSupport.parkNanos(POLL_NANOS);
+      }
+    }
+  }
+
+  /** Returns the jobs that the fallback has received, without running them. */
+  private List<Runnable> startCallsInOneIteration(List<CompletableFuture<Void>> completions) {
+    mergeLoops();
+    List<CompletableFuture<Runnable>> jobs = new ArrayList<>();
+    Runnable submission =
+        () -> {
+          for (NettyEventLoop loop : loops) {
+            CompletableFuture<Void> completion = new CompletableFuture<>();
+            CompletableFuture<Runnable> job = new CompletableFuture<>();
+            completions.add(completion);
+            jobs.add(job);
+            loop.deferRequests(Long.MAX_VALUE);
+            loop.executeBlocking(() -> () -> completion.complete(null), job::complete);
+          }
+        };
+    CompletableFuture.runAsync(submission, loops.get(0)::execute).join();
+    return jobs.stream().map(CompletableFuture::join).toList();
+  }
+
+  private List<NettyEventLoop> createLoops(long minWaitNanos) {
+    LoopGroup group = new LoopGroup(minWaitNanos);
     group.enableSharedThreads();
     return Stream.generate(() -> new NettyEventLoop(group, "test", true, null, fatalErrors::add))
         .limit(LOOP_COUNT)
@@ -193,6 +242,7 @@ class LoopWorkerTest {
                 () -> {
                   result.complete(Thread.currentThread());
                   call.run();
+                  return () -> {};
                 },
                 declined -> result.complete(null)));
     return result.join();
