@@ -65,4 +65,7 @@ public interface EventLoop {
 
   /** Declares that an entry of {@code roundNumber} is committed, and that its replies are sent. */
   default void reportCommit(long roundNumber) {}
+
+  /** Declares that the load is about to rise, so that this loop must not share its thread. */
+  default void announceLoadIncrease() {}
 }

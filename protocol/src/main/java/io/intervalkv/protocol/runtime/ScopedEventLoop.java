@@ -84,6 +84,11 @@ public final class ScopedEventLoop implements EventLoop {
     parent.reportCommit(roundNumber);
   }
 
+  @Override
+  public void announceLoadIncrease() {
+    parent.announceLoadIncrease();
+  }
+
   public boolean isClosed() {
     return isClosed;
   }

@@ -1,9 +1,9 @@
 package io.intervalkv.server.runtime;
 
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.netty.NettyEventLoop;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +86,11 @@ final class GuardedEventLoop implements EventLoop {
   @Override
   public void reportCommit(long roundNumber) {
     delegate.reportCommit(roundNumber);
+  }
+
+  @Override
+  public void announceLoadIncrease() {
+    delegate.announceLoadIncrease();
   }
 
   /** Returns whether the caller may handle an event. If so, it must call {@link #finishEvent}. */

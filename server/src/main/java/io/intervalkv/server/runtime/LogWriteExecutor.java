@@ -1,7 +1,6 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.protocol.runtime.BlockingExecutor;
-import io.intervalkv.transport.netty.NettyEventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

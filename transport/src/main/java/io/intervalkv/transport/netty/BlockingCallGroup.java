@@ -35,10 +35,8 @@ final class BlockingCallGroup {
     timer =
         calls.size() == 1
             ? () -> {}
-            : firstCall
-                .ioLoop
-                .loop
-                .schedule(Math.max(minWaitNanos, MAX_WAIT_NANOS), this::stopWaiting);
+            : firstCall.ioLoop.loop.schedule(
+                Math.max(minWaitNanos, MAX_WAIT_NANOS), this::stopWaiting);
   }
 
   /** Blocks. Called once for each call of the group, on any thread. */

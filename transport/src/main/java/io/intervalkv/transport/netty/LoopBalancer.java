@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the loops of a node on as few threads as its load allows. Loops join another worker after
- * seconds of low load, and return to their own ones within about 50 ms of a high load. Thread-safe.
- * See journal/rounds.md.
+ * seconds of low load, and return to their own ones within about 50 ms of a high load, or when they
+ * announce it. Thread-safe. See journal/rounds.md.
  */
 final class LoopBalancer {
   /** Two workers merge if the sum of their utilizations is below this. */
@@ -37,7 +37,6 @@ final class LoopBalancer {
    */
   synchronized @Nullable LoopWorker selectWorker(LoopWorker source, int loopCount) {
     if (loopCount > 1 && source.load.getRecentUtilization() > MIN_SPLIT_UTILIZATION) {
-      source.load.discardSamples();
       return null;
     }
     double utilization = source.load.getPeakUtilization();

@@ -3,12 +3,10 @@ package io.intervalkv.transport.netty;
 import io.netty.channel.IoHandlerContext;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import io.netty.util.concurrent.Ticker;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 
 /**
  * Runs the iterations of any number of loops on one thread. They share each wake-up and each socket
@@ -27,6 +25,7 @@ final class LoopWorker implements ThreadAwareExecutor {
   private final List<BlockingCallGroup.Call> blockingCalls = new ArrayList<>();
 
   private boolean isBalancingDue;
+  private boolean isSplitRequested;
 
   /** Guarded by this. */
   private boolean isClosed;
@@ -58,6 +57,11 @@ final class LoopWorker implements ThreadAwareExecutor {
     homeLoop.execute(task);
   }
 
+  /** Returns each loop to its own worker after the present iteration, for at least a second. */
+  void requestSplit() {
+    isSplitRequested = true;
+  }
+
   /** See {@link NettyEventLoop#executeBlocking}. */
   void addBlockingCall(BlockingCallGroup.Call call) {
     blockingCalls.add(call);
@@ -68,7 +72,7 @@ final class LoopWorker implements ThreadAwareExecutor {
 
   /** The input of a worker that runs a whole follower can wait, because it needs a sync too. */
   private boolean mayBlock() {
-    if (loops.size() < homeLoop.loop.group.getLoopCount()) {
+    if (isSplitRequested || loops.size() < homeLoop.loop.group.getLoopCount()) {
       return false;
     }
     for (MovableIoLoop ioLoop : loops) {
@@ -144,12 +148,15 @@ final class LoopWorker implements ThreadAwareExecutor {
   }
 
   private void balanceLoopsIfDue() {
-    if (!isBalancingDue) {
+    if (!isBalancingDue && !isSplitRequested) {
       return;
     }
+    LoopWorker target =
+        isSplitRequested ? null : homeLoop.loop.group.balancer.selectWorker(this, loops.size());
     isBalancingDue = false;
-    LoopWorker target = homeLoop.loop.group.balancer.selectWorker(this, loops.size());
+    isSplitRequested = false;
     if (target == null) {
+      load.discardSamples();
       sendGuestsHome();
     } else if (target != this) {
       List.copyOf(loops).forEach(ioLoop -> sendLoop(ioLoop, target));

@@ -1,6 +1,5 @@
 package io.intervalkv.transport.netty;
 
-import java.util.function.Supplier;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -28,6 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -208,6 +208,11 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   }
 
   @Override
+  public void announceLoadIncrease() {
+    getMovableLoop().getWorker().requestSplit();
+  }
+
+  @Override
   public Connection connect(NodeAddress address, Handshake handshake, ConnectionListener listener) {
     NettyConnection connection =
         group.createConnection(
@@ -242,9 +247,9 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
 
   /**
    * Runs {@code call}, and then its result as a task of this loop. The call may block briefly, and
-   * must neither throw nor use the loop's state. It runs on {@code fallback}, unless one thread runs
-   * all loops of the group and none has rounds. That thread then runs one such call itself after
-   * the present iteration, which saves two wake-ups.
+   * must neither throw nor use the loop's state. It runs on {@code fallback}, unless one thread
+   * runs all loops of the group and none has rounds. That thread then runs one such call itself
+   * after the present iteration, which saves two wake-ups.
    */
   public void executeBlocking(Supplier<Runnable> call, Executor fallback) {
     MovableIoLoop movableLoop = getMovableLoop();

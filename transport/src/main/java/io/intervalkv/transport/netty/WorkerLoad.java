@@ -48,7 +48,7 @@ final class WorkerLoad {
             * (utilization - sustainedUtilization);
   }
 
-  /** Called by the worker when it has no loop left, because its next ones are a new load. */
+  /** Called by the worker when its load changes abruptly. It then counts as full for a while. */
   synchronized void discardSamples() {
     sampleStartNanos = 0;
     sustainedUtilization = 1;

@@ -58,6 +58,20 @@ class LoopWorkerTest {
   }
 
   @Test
+  void splitsAfterTheIterationThatAnnouncesALoadIncrease() {
+    mergeLoops();
+    Thread sharedThread = callOnLoop(loops.get(0), Thread::currentThread);
+    CompletableFuture<Thread> nextThread = new CompletableFuture<>();
+    NettyEventLoop loop = loops.get(1);
+    loop.execute(
+        () -> {
+          loop.announceLoadIncrease();
+          loop.schedule(0, () -> nextThread.complete(Thread.currentThread()));
+        });
+    assertThat(nextThread.join()).isNotEqualTo(sharedThread);
+  }
+
+  @Test
   void keepsTheOrderOfFramesAndExcludesOtherThreadsDuringMoves() throws Exception {
     List<Acceptor> acceptors = new ArrayList<>();
     for (NettyEventLoop loop : loops) {
