@@ -48,6 +48,8 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Damaged replicas](damaged-replicas.md)
 - [Repair in place](repair-in-place.md)
 - [Pins and disk space](pins-and-disk-space.md)
+- [One disk budget](disk-budget.md)
+- [Rows of idempotency keys](idempotency-rows.md)
 
 ## Storage
 

@@ -101,3 +101,18 @@ the replica during the rewrite, which assumes that a replica opened later is emp
 
 Startup now asks the store about each shard by itself, and opens every one whose absence it cannot prove. The fallback is gone. With only that change,
 the seed's trace is equal up to that start, and it passes.
+
+## A destroyed table without space for a copy
+
+A destroyed block fails each compaction that reads it, and only a copy of the whole database removed it. A disk of 1.5 times its data has no space for that.
+
+| Option | Result |
+|---|---|
+| Delete the table's range, and compact | A compaction reads the block whatever covers it |
+| `deleteFilesInRanges` in the open database | It skips level 0, and a crash before the range is written again would leave replicas with missing rows |
+| Discard the database, and rebuild all its replicas | Two nodes with damage in different shards would lose data. Not built |
+| **A checkpoint without the table** | Chosen. Its files are hard links, and one appended `MANIFEST` edit drops the table |
+
+The table may have hidden older entries, so its whole key range is deleted in the checkpoint, and the ordinary copy then writes only that range. The marker, the mirrored
+writes and the switch are those of a whole copy. The copy still reads every replica, and one whose entries cannot be read is still fetched whole from another node.
+A table of level 0 can span its column family, and one of `large_rows` stands for the values of its keys, so those can need much space.

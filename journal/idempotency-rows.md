@@ -36,3 +36,8 @@ bits to share a row, and 128 for a replay. A caller can find two requests of its
 | 16 bytes of key and 16 of digest | About 71 bytes by calculation: a table entry has 39 bytes apart from the digests. Not built |
 | A reserved namespace with a short name | Reserved names start with 11 bytes, and any shorter one may be in use. The hash position precedes it, so prefix compression does not remove it |
 | A digest as the only source of the hash position | An additional participant, as above |
+
+## Measurements
+
+100,000 rows with a result of 8 bytes take 59.2 bytes each in their table. With 300,000 commits on a real node, all tables together fell from about 133 to 86 bytes per commit.
+Of those, 16 are the outcome, and about 10 are the other rows of that workload.

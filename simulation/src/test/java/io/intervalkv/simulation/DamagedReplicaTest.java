@@ -29,7 +29,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the states and logs of single replicas, on three nodes with one loop each. */
 class DamagedReplicaTest {
@@ -61,19 +60,18 @@ class DamagedReplicaTest {
 
   /** The damage of this engine outlasts the entries, like that of a table. */
   @Test
-  @ExpectedToFail(
-      value = "Only a copy of the whole database removes a damaged block",
-      withExceptions = AssertionError.class)
   void repairsADamagedBlockWithoutSpaceForARewrite() {
-    corruptStateWithoutSpace();
+    corruptStateWithoutSpace(/* isInTable= */ true);
 
     assertThat(nodes.getFirst().getReplicas())
         .noneMatch(replica -> replica.role() == ReplicaStatus.Role.DAMAGED);
+    verifyRecovery();
+    assertThat(cluster.getServerEventCount("snapshots_installed")).isOne();
   }
 
   @Test
   void repeatsNoSnapshotWhileARewriteWaitsForSpace() {
-    corruptStateWithoutSpace();
+    corruptStateWithoutSpace(/* isInTable= */ false);
     assertThat(cluster.getServerEventCount("snapshots_installed")).isLessThanOrEqualTo(1);
     commitValues();
     nodes.getFirst().cutPower();
@@ -89,7 +87,7 @@ class DamagedReplicaTest {
   @Test
   void rebuildsOnAnotherNodeWhileARewriteWaitsForSpace() {
     SimulatedNode damagedNode = nodes.getFirst();
-    corruptStateWithoutSpace();
+    corruptStateWithoutSpace(/* isInTable= */ false);
     ClusterMap firstMap = damagedNode.listMaps().getFirst();
     String zone = damagedNode.findMember(firstMap).orElseThrow().zone();
     SimulatedNode lostNode = cluster.addNode(zone, 1);
@@ -107,7 +105,8 @@ class DamagedReplicaTest {
     assertThat(damagedNode.listMaps().getFirst().listHostedShards(lostNodeId)).isEmpty();
   }
 
-  private void corruptStateWithoutSpace() {
+  private void corruptStateWithoutSpace(boolean isInTable) {
+    nodes.getFirst().getDisk().engines().getFirst().setDamageInTables(isInTable);
     nodes.getFirst().getDisk().engines().getFirst().setMaxCopyShare(0.9);
     corruptState(nodes.getFirst(), 2);
     for (int count = 0; count < 4; count++) {

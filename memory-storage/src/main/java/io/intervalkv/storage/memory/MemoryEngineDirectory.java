@@ -1,7 +1,9 @@
 package io.intervalkv.storage.memory;
 
 import io.intervalkv.storage.engine.EngineDirectory;
+import io.intervalkv.storage.engine.PartialReplacement;
 import io.intervalkv.storage.engine.StorageEngine;
+import io.intervalkv.storage.file.CorruptStorageException;
 import org.jspecify.annotations.Nullable;
 
 /** Simulates replacements by exchanging the content of one {@link MemoryEngine}. */
@@ -30,6 +32,15 @@ public final class MemoryEngineDirectory implements EngineDirectory {
     }
     replacement = new MemoryEngine();
     return replacement;
+  }
+
+  @Override
+  public @Nullable PartialReplacement createPartialReplacement(CorruptStorageException damage) {
+    PartialReplacement partial = hasSpaceToContinueCopy() ? engine.copyWithoutDamagedTable() : null;
+    if (partial != null) {
+      replacement = (MemoryEngine) partial.engine();
+    }
+    return partial;
   }
 
   @Override

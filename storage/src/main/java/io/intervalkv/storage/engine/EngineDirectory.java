@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine;
 
+import io.intervalkv.storage.file.CorruptStorageException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,14 @@ public interface EngineDirectory {
    * @return an empty engine, or null while the disk has no space for a copy of the current one
    */
   @Nullable StorageEngine createReplacement();
+
+  /**
+   * Is like {@link #createReplacement}, but needs space only for the key range of the table that
+   * {@code damage} names.
+   *
+   * @return null if it names no table, or the disk has no space for that range
+   */
+  @Nullable PartialReplacement createPartialReplacement(CorruptStorageException damage);
 
   /** Returns whether the disk has space for {@code share} times the current engine's files. */
   boolean hasSpaceForCopy(double share);

@@ -57,6 +57,13 @@ public final class ReplaceableEngine implements StorageEngine {
     return replacement != null;
   }
 
+  /** Creates the replacement with {@link EngineDirectory#createPartialReplacement}. */
+  public @Nullable PartialReplacement startPartialReplacement(CorruptStorageException damage) {
+    PartialReplacement partial = directory.createPartialReplacement(damage);
+    replacement = partial == null ? null : partial.engine();
+    return partial;
+  }
+
   /** See {@link EngineDirectory#hasSpaceForCopy}. */
   public boolean hasSpaceForCopy(double share) {
     return directory.hasSpaceForCopy(share);

@@ -40,6 +40,7 @@ final class InPlaceRepair {
   private @Nullable ScrubPosition scrubPosition = ScrubPosition.START;
 
   private boolean hasUncorrectableFile;
+  private @Nullable CorruptStorageException uncorrectedDamage;
   private boolean areSnapshotsAdmitted;
 
   InPlaceRepair(StateStore store, ReplaceableEngine engine) {
@@ -55,6 +56,12 @@ final class InPlaceRepair {
 
   boolean mayCorrectAllDamage() {
     return !hasUncorrectableFile && !hasLostReplica();
+  }
+
+  /** Returns the latest error that no correction has removed, or else the first one. */
+  CorruptStorageException getDamage() {
+    return Objects.requireNonNull(
+        uncorrectedDamage != null ? uncorrectedDamage : damage.getFirstError());
   }
 
   private boolean hasLostReplica() {
@@ -174,7 +181,14 @@ final class InPlaceRepair {
   }
 
   private void correctDamage(CorruptStorageException cause, Consumer<Boolean> callback) {
-    store.getBackgroundExecutor().submit(() -> engine.correctDamage(cause), callback);
+    store
+        .getBackgroundExecutor()
+        .submit(
+            () -> engine.correctDamage(cause),
+            isCorrected -> {
+              uncorrectedDamage = isCorrected ? uncorrectedDamage : cause;
+              callback.accept(isCorrected);
+            });
   }
 
   private void finishScan(ReplicaState replica, Runnable callback) {

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -159,6 +160,52 @@ class BitFlipRepairTest {
       copy.rewriteStore();
       assertThat(copy.computeChecksums()).isEqualTo(expectedChecksums);
     }
+  }
+
+  /** No correction restores an overwritten run of bytes. */
+  @Test
+  void replacesEachDestroyedTableWithoutSpaceForARewrite() throws IOException {
+    int maxCompleteCount = 0;
+    for (Path table : listFiles(".sst")) {
+      try (OpenStore source = new OpenStore(copyOriginalStore());
+          OpenStore copy = openCopy(table, BitFlipRepairTest::destroyBytes)) {
+        copy.maxCopyShare = 0.1;
+        copy.rewriteStore();
+        Set<Integer> completeShardIds = copy.computeChecksums().keySet();
+        for (int shardId = 1; shardId <= REPLICA_COUNT; shardId++) {
+          if (!completeShardIds.contains(shardId)) {
+            copy.installSnapshot(source, shardId);
+          }
+        }
+
+        assertThat(copy.computeChecksums()).as("%s", table).isEqualTo(expectedChecksums);
+        for (ScrubPosition position = ScrubPosition.START; position != null; ) {
+          position = copy.engine.scrubFile(position).nextPosition();
+        }
+        copy.runtime.awaitCompletion(copy.store::flush);
+        maxCompleteCount = Math.max(maxCompleteCount, completeShardIds.size());
+      }
+      try (OpenStore copy = new OpenStore(trialDirectory.resolve("loop"))) {
+        copy.engine.deletePredecessors();
+        assertThat(copy.computeChecksums()).as("after a restart").isEqualTo(expectedChecksums);
+      }
+    }
+    assertThat(maxCompleteCount).as("beside a block of rows").isBetween(8, REPLICA_COUNT - 1);
+  }
+
+  private static void destroyBytes(byte[] content) {
+    int offset = content.length / 8;
+    Arrays.fill(content, offset, offset + 32, (byte) 0x55);
+  }
+
+  private Path copyOriginalStore() throws IOException {
+    Path loopDirectory = trialDirectory.resolve("source");
+    LocalDirectory.deleteTree(loopDirectory);
+    Path state = Files.createDirectories(loopDirectory.resolve("state"));
+    for (Path file : listFiles("")) {
+      Files.copy(file, state.resolve(file.getFileName()));
+    }
+    return loopDirectory;
   }
 
   @Test

@@ -212,7 +212,12 @@ final class ModelNode {
     List<byte[]> keys = memory.listKeys(keySpace);
     if (keys.isEmpty() || random.nextInt(4) == 0) {
       memory.corruptFilter();
+      memory.setMaxCopyShare(Double.POSITIVE_INFINITY);
     } else {
+      if (!memory.isDamaged()) {
+        // Without space for a whole copy, only the range of the damaged entry is replaced.
+        memory.setMaxCopyShare(keys.size() % 2 == 0 ? 0.5 : Double.POSITIVE_INFINITY);
+      }
       memory.corruptEntry(keySpace, keys.get(random.nextInt(keys.size())));
     }
   }

@@ -1,6 +1,8 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.storage.file.CorruptStorageException;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -8,8 +10,11 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,6 +34,13 @@ final class ManifestFormat {
   /** A whole edit, and its first, middle and last fragment, have the types 1 to 4. */
   private static final int MAX_TYPE = 4;
 
+  private static final int WHOLE_TYPE = 1;
+  private static final int FIRST_TYPE = 2;
+
+  // The tags of the fields of an edit, from RocksDB's db/version_edit.h.
+  private static final int DELETED_FILE_TAG = 6;
+  private static final int COLUMN_FAMILY_TAG = 200;
+
   private static final int CHECKSUM_MASK_DELTA = 0xa282ead8;
   private static final Pattern CURRENT_CONTENT = Pattern.compile("MANIFEST-[0-9]{1,20}\n");
 
@@ -43,6 +55,49 @@ final class ManifestFormat {
   /** Verifies the first {@code syncedBytes} of the manifest of an open database. */
   static void verifySyncedRecords(Path path, long syncedBytes) {
     verifyRecords(path, syncedBytes, /* isTornTailAllowed= */ false);
+  }
+
+  /**
+   * Removes a table from a closed database. RocksDB's Java binding can do that only outside level
+   * 0.
+   */
+  static void appendTableDeletion(Path directory, int columnFamilyId, int level, long fileNumber)
+      throws IOException {
+    BinaryWriter writer = new BinaryWriter();
+    LongStream.of(DELETED_FILE_TAG, level, fileNumber, COLUMN_FAMILY_TAG, columnFamilyId)
+        .forEach(writer::writeVarLong);
+    appendEdit(findManifest(directory), writer.toByteArray());
+  }
+
+  /** {@code edit} must be shorter than a block. */
+  static void appendEdit(Path manifest, byte[] edit) throws IOException {
+    int remainingBytes = BLOCK_BYTES - (int) (Files.size(manifest) % BLOCK_BYTES);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    if (remainingBytes < HEADER_BYTES) {
+      output.write(new byte[remainingBytes]);
+      remainingBytes = BLOCK_BYTES;
+    }
+    int firstLength = remainingBytes - HEADER_BYTES;
+    if (edit.length <= firstLength) {
+      output.write(encodeRecord(WHOLE_TYPE, edit));
+    } else {
+      output.write(encodeRecord(FIRST_TYPE, Arrays.copyOf(edit, firstLength)));
+      output.write(encodeRecord(MAX_TYPE, Arrays.copyOfRange(edit, firstLength, edit.length)));
+    }
+    Files.write(manifest, output.toByteArray(), StandardOpenOption.APPEND, StandardOpenOption.SYNC);
+  }
+
+  private static byte[] encodeRecord(int type, byte[] data) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(type);
+    checksum.update(data);
+    return ByteBuffer.allocate(HEADER_BYTES + data.length)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(maskChecksum(checksum))
+        .putShort((short) data.length)
+        .put((byte) type)
+        .put(data)
+        .array();
   }
 
   /** Returns the existing file that {@code CURRENT} names. */

@@ -3,10 +3,12 @@ package io.intervalkv.storage.engine.rocksdb;
 import io.intervalkv.storage.engine.ContentCheck;
 import io.intervalkv.storage.engine.DiskBudget;
 import io.intervalkv.storage.engine.EngineDirectory;
+import io.intervalkv.storage.engine.PartialReplacement;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.local.LocalDirectory;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -19,6 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -140,11 +143,45 @@ public final class RocksDbDirectory implements EngineDirectory {
       // Compactions that do not meet the damage may free the space.
       return null;
     }
+    prepareReplacement();
+    replacement = openDatabase(generation + 1);
+    return replacement;
+  }
+
+  @Override
+  public synchronized @Nullable PartialReplacement createPartialReplacement(
+      CorruptStorageException damage) {
+    RocksDbEngine current = Objects.requireNonNull(engine);
+    DamagedTable table = current.findTable(damage);
+    if (table == null
+        || current.estimateStoredBytes(table.getKeySpace(), table.getStartKey(), table.getEndKey())
+            > current.measureDiskBudget().computeNodeBytes(DiskBudget.Use.REPAIR)) {
+      return null;
+    }
+    prepareReplacement();
+    Path databasePath = path.resolve(formatName(generation + 1));
+    try {
+      table.linkOtherFiles(databasePath);
+      replacement = openUnverifiedDatabase(databasePath);
+    } catch (IOException | RocksDBException | CorruptStorageException exception) {
+      LOGGER.error("Cannot share the intact files of {}: {}", current, exception.toString());
+      LocalDirectory.deleteTree(databasePath);
+      current.resumeCompactions();
+      return null;
+    }
+    // Its compactions would free nothing while the current database has the same files.
+    replacement.stopCompactions();
+    // The table may have hidden older entries of its range.
+    replacement.write(
+        batch -> batch.deleteRange(table.getKeySpace(), table.getStartKey(), table.getEndKey()));
+    return new PartialReplacement(
+        replacement, table.getKeySpace(), table.getStartKey(), table.getEndKey());
+  }
+
+  private void prepareReplacement() {
     Objects.requireNonNull(engine).stopCompactions();
     directory.createFile(formatName(generation + 1) + MARKER_SUFFIX).close();
     directory.syncDirectory();
-    replacement = openDatabase(generation + 1);
-    return replacement;
   }
 
   @Override
@@ -177,6 +214,7 @@ public final class RocksDbDirectory implements EngineDirectory {
     advanceGeneration();
     engine = Objects.requireNonNull(replacement);
     replacement = null;
+    engine.resumeCompactions();
     return engine;
   }
 
@@ -220,6 +258,10 @@ public final class RocksDbDirectory implements EngineDirectory {
   private RocksDbEngine openDatabase(int number) {
     Path databasePath = path.resolve(formatName(number));
     DatabaseVerifier.verifyDatabase(databasePath, check);
+    return openUnverifiedDatabase(databasePath);
+  }
+
+  private RocksDbEngine openUnverifiedDatabase(Path databasePath) {
     return RocksDbEngine.openEngine(
         databasePath, resources, databasePath.toFile()::getUsableSpace, reserveFile);
   }

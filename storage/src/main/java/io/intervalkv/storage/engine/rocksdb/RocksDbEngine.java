@@ -552,6 +552,11 @@ public final class RocksDbEngine implements StorageEngine {
     }
   }
 
+  /** Returns the live table that {@code damage} names, or null. */
+  @Nullable DamagedTable findTable(CorruptStorageException damage) {
+    return DamagedTable.findTable(this, database, damage);
+  }
+
   /** Also lifts the write stalls that wait for compactions. */
   void stopCompactions() {
     blobCollector.setSuspended(true);
