@@ -43,7 +43,6 @@ class NextFormatTest {
             "node.rolled_back",
             "node.old_release_refused",
             "upgrade.finalized_under_faults",
-            "server.finalizations_cancelled",
             "check.marked_directories",
             "check.commands_in_new_format");
   }

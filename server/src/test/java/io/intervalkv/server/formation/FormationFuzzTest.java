@@ -1,5 +1,9 @@
 package io.intervalkv.server.formation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.codec.BinaryReader;
+
 import io.intervalkv.protocol.message.InitReply;
 import io.intervalkv.protocol.message.InitRequest;
 import io.intervalkv.server.testing.DecoderCheck;
@@ -20,6 +24,11 @@ public class FormationFuzzTest {
   @ParameterizedTest(name = "{0}")
   @CsvFileSource(resources = "/fuzz/Formation.csv", maxCharsPerColumn = -1)
   void acceptsCorpusInput(String description, String hexInput) {
-    fuzzerTestOneInput(HexFormat.of().parseHex(hexInput));
+    byte[] input = HexFormat.of().parseHex(hexInput);
+    fuzzerTestOneInput(input);
+    // A malformed input passes the target, so this detects a corpus that a format change outdated.
+    if (description.startsWith("report ")) {
+      assertThat(FormationReport.decode(new BinaryReader(input)).encodeToBytes()).isEqualTo(input);
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.intervalkv.simulation.fault;
 
+import io.intervalkv.simulation.runtime.Draws;
+
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.Release;
@@ -57,13 +59,23 @@ public final class UpgradeScenario {
         random.nextBoolean() ? 0 : PASSES.size() * passNanos, this::finalizePeriodically);
   }
 
-  /**
-   * Must follow the recovery from the faults. Waits until all shards have logged the new format.
-   */
+  /** Must follow the recovery from the faults. Completes the upgrade, and then tries a rollback. */
   public void finishUpgrade() {
     haveFaultsStopped = true;
     cluster.setReleaseSelector(() -> Releases.NEW);
     cluster.waitUntil("all shards to log the new format", checker::haveAllShardsLoggedNewFormat);
+    long refusalCount = countRefusals();
+    ClusterMap map = cluster.findLatestMap().orElseThrow();
+    List<SimulatedNode> members =
+        cluster.getNodes().stream()
+            .filter(node -> node.isRunning() && node.findMember(map).isPresent())
+            .toList();
+    restartNode(Draws.drawElement(random, members), Releases.OLD);
+    cluster.waitUntil("the refusal of a late rollback", () -> countRefusals() > refusalCount);
+  }
+
+  private long countRefusals() {
+    return scheduler.getTrace().getCount("node.old_release_refused");
   }
 
   private void schedulePass(Release release, long passNanos) {
@@ -91,7 +103,7 @@ public final class UpgradeScenario {
       scheduler.getTrace().recordEvent(event, operator.getMachine());
       return;
     }
-    if (!isFinalizationRequested && scheduler.getTrace().getCount("node.old_release_refused") > 0) {
+    if (!isFinalizationRequested && countRefusals() > 0) {
       throw new SimulationFailure("the old release was refused before any finalization");
     }
     ClusterMap map = cluster.findLatestMap().orElseThrow();
