@@ -33,6 +33,34 @@ It stops at the first map, or at the shard's `SetFormatVersion`, whichever arriv
 The release is a field of `NodeInfo`, so the first map and each join have it, and a new cluster needs no further epoch. The build's name has a hash of the sources, because a commit id
 is equal for a patched tree and absent in an exported one.
 
+## Results
+
+The new build is the old one with `next-format.patch`. Three nodes and 12 shards ran on one machine, whose disk other work shared, under `bench reservation` of the old build. A script ran the
+commands of the manual, with local substitutes for `ssh` and `systemctl`. Each row is one run. None had a failed request or a violation, and each history was checked whole.
+
+| Cores | Requests/s | Steps | Commit p99 | End-to-end p99 | Worst 10 s, commit p99 | Limits |
+|---|---|---|---|---|---|---|
+| 8 for all processes | 3,000 | Upgrade, rollback and one more restart | 57 ms | 199 ms | 283 ms | Missed |
+| 2 per node | 3,000 | Upgrade, finalization | 73 ms | 229 ms | 134 ms | Missed |
+| 4 per node | 5,000 | Upgrade, rollback and upgrade of one node, finalization | 22 ms | 45 ms | 124 ms | Held |
+| 2 per node | 2,500 | Upgrade, rollback, upgrade, finalization | 32 ms | 69 ms | 189 ms | Held |
+
+The first two runs were of the first version of this design, and the others of `454cf1b1`, which also has unrelated changes to the log and the pacing. Most slow seconds lie within 10 s of a restart or at the return of the leaderships
+to a [cold JVM](rolling-restart.md), and none at a finalization. There was no control run with restarts of one build.
+
+A fifth run, at 300 requests/s, sent old sessions through a new proxy, and had no violation. Its latency is void, because the machine ran out of memory and paused all processes for a minute. With no, one and three new nodes, and after the finalization,
+the commands of both builds worked directly and through the proxies of both, and so did both gateways. The old build refused a finalized directory, whose files kept their SHA-256 and their times, and could not join.
+
+The patched build passed 900 simulator seeds with an upgrade; 745 finalized before the faults had ended, and 71 had a cancellation. Of the 12 seeds that the build runs, these fail after a change to a rule:
+
+| Change | Failed seeds |
+|---|---|
+| Activate without confirmations | 2 |
+| Log the new format as soon as one node has it | 12 |
+| Always write `node.meta` with the build's highest version | 4 |
+
+**Cost.** A frame costs one more field store and one volatile read; that was not measured. The map grows by about 35 bytes per node, and each restart with another build takes one epoch.
+
 ## Readers of earlier formats
 
 | Reader | Now |

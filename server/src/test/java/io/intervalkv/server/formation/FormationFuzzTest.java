@@ -3,7 +3,6 @@ package io.intervalkv.server.formation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.codec.BinaryReader;
-
 import io.intervalkv.protocol.message.InitReply;
 import io.intervalkv.protocol.message.InitRequest;
 import io.intervalkv.server.testing.DecoderCheck;

@@ -1,7 +1,5 @@
 package io.intervalkv.simulation.fault;
 
-import io.intervalkv.simulation.runtime.Draws;
-
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.Release;
@@ -10,6 +8,7 @@ import io.intervalkv.simulation.check.UpgradeChecker;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Releases;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;
