@@ -147,5 +147,10 @@ A segment is named by its offset in the shard's file, so a file of format 1 is o
 
 The machines of a restore share the run id of machine 0. They must all verify before any writes, and the cluster is their only channel, so machine 0 locks it first. A file's position row, created as 0, says that it is verified.
 
-Costs: a backup reads up to 7 MiB of one shard in a row instead of one page, and the AWS SDK adds its jars to the archive. In a directory, "create if absent" is a check and a rename, which two writers of one shard can both pass within microseconds.
-A restore then reports the damage. A hard link would be atomic, but several network file systems have none.
+Costs: a backup reads up to 7 MiB of one shard in a row instead of one page, and the AWS SDK adds its jars to the archive.
+
+**Wrong guess:** in a directory, "create if absent" was a check and a rename, because two writers would have to pass the check within microseconds. But all remaining machines take over the shards of a failed one at the same time.
+With renames of 300 ms, an independent test damaged 4 of 5 backups that printed `COMPLETE`. It is now a hard link, which excludes file systems without them.
+
+An independent test found a false success. After an interruption, the same command was repeated without `--resume`: machine 0 refused, but machine 1 joined the old plan, took over all shards and printed `COMPLETE`
+for an old snapshot. A machine now records its index, and compares the snapshot's age with `--retry-seconds`.

@@ -1,5 +1,7 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.client.SnapshotTransaction;
+import java.util.concurrent.TimeUnit;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.EnumerationCursor;
@@ -72,7 +74,7 @@ public final class Backup {
     BackupPlan plan =
         settings.machine().isCoordinator()
             ? selectPlan(database, store, pinDuration, settings)
-            : waitForPlan(store, settings);
+            : joinPlan(database, store, settings);
     Backup backup = new Backup(database, store, plan, pinDuration, settings);
     Manifest manifest = backup.completeFiles(takeoverDelay);
     SnapshotPins.releasePin(database, backup.snapshot.getToken(), settings.log());
@@ -135,6 +137,27 @@ public final class Backup {
       SnapshotPins.releasePin(database, token, settings.log());
     }
     return BackupPlan.createPlan(database, store, pinDuration, settings);
+  }
+
+  /** Without {@code --resume}, refuses the plan of an earlier run, whose snapshot is outdated. */
+  private static BackupPlan joinPlan(Database database, ObjectStore store, TransferSettings settings)
+      throws IOException, InterruptedException {
+    SnapshotTransaction start = database.beginSnapshotTransaction();
+    var _ = Retries.callWithRetries(settings, () -> WriteJob.listJobs(start));
+    BackupPlan plan = waitForPlan(store, settings);
+    long ageMicros = start.getVersion().orElseThrow() - SnapshotToken.parse(plan.snapshotToken()).version();
+    boolean isFirstJoin = BackupPlan.recordMachine(store, settings.machine());
+    if (!settings.isResumeAllowed()
+        && (!isFirstJoin || ageMicros > TimeUnit.MICROSECONDS.convert(settings.retryTimeout()))) {
+      throw TransferException.createUnfinishedRefusal(
+          "%s belongs to an incomplete backup that %s"
+              .formatted(
+                  store.describeObject(ObjectStore.WORK_PREFIX),
+                  isFirstJoin
+                      ? "began more than --retry-seconds ago"
+                      : "this --machine-index has joined before"));
+    }
+    return plan;
   }
 
   private static BackupPlan waitForPlan(ObjectStore store, TransferSettings settings)

@@ -92,8 +92,8 @@ public final class DirectoryStore implements ObjectStore {
     Path file = directory.resolve(name);
     try {
       DurableFiles.writeFile(temporaryFile, content);
-      // Unlike an atomic move, this one fails if the target exists. It is a rename too.
-      Files.move(temporaryFile, file);
+      // A move would check for the target first, and so could replace that of another process.
+      Files.createLink(file, temporaryFile);
       return true;
     } catch (FileAlreadyExistsException _) {
       return false;

@@ -1,8 +1,8 @@
 package io.intervalkv.backup;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.intervalkv.client.Database;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.Key;
@@ -44,6 +44,18 @@ abstract class StoreContract extends ClusterFixture {
       store.deleteObject("object");
       store.deleteObject("object");
       assertThat(store.listObjects()).isEmpty();
+    }
+  }
+
+  @Test
+  void createsAnObjectOnlyOnceAmongConcurrentWriters() throws Exception {
+    try (ObjectStore store = openStore();
+        ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (int index = 0; index < 50; index++) {
+        String name = "object" + index;
+        Callable<Boolean> writer = () -> store.createObject(name, new byte[1]);
+        assertThat(executor.invokeAll(Collections.nCopies(8, writer))).filteredOn(Future::resultNow).hasSize(1);
+      }
     }
   }
 
@@ -136,6 +148,23 @@ abstract class StoreContract extends ClusterFixture {
   }
 
   @Test
+  void joinsNoEarlierRunWithoutResume() throws Exception {
+    try (ObjectStore store = openStore()) {
+      BackupPlan.createPlan(database, store, TIMEOUT, STARTING);
+      writeCounters(database, Map.of(Key.of("later"), 1L));
+      TransferSettings lateSettings = TestData.createSettings(_ -> {}).withMachine(new MachineShare(2, 1));
+      assertThatThrownBy(() -> Backup.createBackup(database, store, TIMEOUT, lateSettings))
+          .hasMessageContainingAll("more than --retry-seconds ago", "--resume");
+      TransferSettings repeatedSettings = STARTING.withMachine(new MachineShare(2, 1));
+      assertThatThrownBy(() -> Backup.createBackup(database, store, TIMEOUT, repeatedSettings))
+          .hasMessageContaining("has joined before");
+
+      TransferSettings newSettings = STARTING.withMachine(new MachineShare(3, 2));
+      assertThat(Backup.createBackup(database, store, TIMEOUT, Duration.ZERO, newSettings).rowCount()).isZero();
+    }
+  }
+
+  @Test
   void refusesAMachineWhoseCoordinatorDoesNotStart() {
     TransferSettings settings =
         TestData.createSettings(_ -> {}).withMachine(new MachineShare(2, 1));
@@ -154,7 +183,7 @@ abstract class StoreContract extends ClusterFixture {
           store,
           TIMEOUT,
           Duration.ofSeconds(3),
-          STARTING.withMachine(new MachineShare(machineCount, machineIndex)));
+          RESUMING.withMachine(new MachineShare(machineCount, machineIndex)));
     }
   }
 
