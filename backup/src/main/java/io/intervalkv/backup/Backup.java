@@ -1,12 +1,11 @@
 package io.intervalkv.backup;
 
-import io.intervalkv.client.SnapshotTransaction;
-import java.util.concurrent.TimeUnit;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.client.SnapshotTransaction;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -140,12 +140,14 @@ public final class Backup {
   }
 
   /** Without {@code --resume}, refuses the plan of an earlier run, whose snapshot is outdated. */
-  private static BackupPlan joinPlan(Database database, ObjectStore store, TransferSettings settings)
+  private static BackupPlan joinPlan(
+      Database database, ObjectStore store, TransferSettings settings)
       throws IOException, InterruptedException {
     SnapshotTransaction start = database.beginSnapshotTransaction();
     var _ = Retries.callWithRetries(settings, () -> WriteJob.listJobs(start));
     BackupPlan plan = waitForPlan(store, settings);
-    long ageMicros = start.getVersion().orElseThrow() - SnapshotToken.parse(plan.snapshotToken()).version();
+    long ageMicros =
+        start.getVersion().orElseThrow() - SnapshotToken.parse(plan.snapshotToken()).version();
     boolean isFirstJoin = BackupPlan.recordMachine(store, settings.machine());
     if (!settings.isResumeAllowed()
         && (!isFirstJoin || ageMicros > TimeUnit.MICROSECONDS.convert(settings.retryTimeout()))) {

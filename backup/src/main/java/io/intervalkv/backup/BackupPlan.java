@@ -50,7 +50,8 @@ record BackupPlan(String snapshotToken, List<String> cursors) {
 
   /** Returns false if a process with the same machine index has joined the backup before. */
   static boolean recordMachine(ObjectStore store, MachineShare machine) throws IOException {
-    return store.createObject(ObjectStore.WORK_PREFIX + "machine-" + machine.machineIndex(), new byte[1]);
+    return store.createObject(
+        ObjectStore.WORK_PREFIX + "machine-" + machine.machineIndex(), new byte[1]);
   }
 
   /** Returns a token for the release of each pin that a run has requested. */

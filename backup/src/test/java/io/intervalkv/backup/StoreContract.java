@@ -1,8 +1,8 @@
 package io.intervalkv.backup;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.intervalkv.client.Database;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.Key;
@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,7 +55,9 @@ abstract class StoreContract extends ClusterFixture {
       for (int index = 0; index < 50; index++) {
         String name = "object" + index;
         Callable<Boolean> writer = () -> store.createObject(name, new byte[1]);
-        assertThat(executor.invokeAll(Collections.nCopies(8, writer))).filteredOn(Future::resultNow).hasSize(1);
+        assertThat(executor.invokeAll(Collections.nCopies(8, writer)))
+            .filteredOn(Future::resultNow)
+            .hasSize(1);
       }
     }
   }
@@ -152,7 +155,8 @@ abstract class StoreContract extends ClusterFixture {
     try (ObjectStore store = openStore()) {
       BackupPlan.createPlan(database, store, TIMEOUT, STARTING);
       writeCounters(database, Map.of(Key.of("later"), 1L));
-      TransferSettings lateSettings = TestData.createSettings(_ -> {}).withMachine(new MachineShare(2, 1));
+      TransferSettings lateSettings =
+          TestData.createSettings(_ -> {}).withMachine(new MachineShare(2, 1));
       assertThatThrownBy(() -> Backup.createBackup(database, store, TIMEOUT, lateSettings))
           .hasMessageContainingAll("more than --retry-seconds ago", "--resume");
       TransferSettings repeatedSettings = STARTING.withMachine(new MachineShare(2, 1));
@@ -160,7 +164,9 @@ abstract class StoreContract extends ClusterFixture {
           .hasMessageContaining("has joined before");
 
       TransferSettings newSettings = STARTING.withMachine(new MachineShare(3, 2));
-      assertThat(Backup.createBackup(database, store, TIMEOUT, Duration.ZERO, newSettings).rowCount()).isZero();
+      assertThat(
+              Backup.createBackup(database, store, TIMEOUT, Duration.ZERO, newSettings).rowCount())
+          .isZero();
     }
   }
 

@@ -12,7 +12,7 @@ public final class LoopSampler {
   private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The lowest round trip in this time is taken as that without queueing. */
-  private static final long ROUND_TRIP_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long ROUND_TRIP_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final FailureDetectionSettings.Leadership settings;
   private final EventLoop loop;

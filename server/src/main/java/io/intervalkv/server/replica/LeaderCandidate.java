@@ -14,6 +14,12 @@ final class LeaderCandidate {
   /** Whether a cold node may start to lead a shard now. */
   boolean isWarmupDue = true;
 
+  /**
+   * Whether the replica has just begun to lead. Its backlog and its compiler then raise its delays,
+   * as they would those of any successor.
+   */
+  boolean isTakingOver;
+
   private final long[] penalties = new long[CRITERIA.length];
 
   /** Creates a candidate that meets all criteria. */

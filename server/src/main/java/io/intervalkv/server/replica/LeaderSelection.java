@@ -133,9 +133,10 @@ final class LeaderSelection {
               || (isAttracting && health.leaderPercent() > leader.health.leaderPercent());
       candidate.setFailed(
           LeaderCriterion.HEALTH,
-          isIncumbent
-              ? health.getDelayMicros() > bestMicros + marginMicros
-              : health.getExpectedDelayMicros() > bestMicros + marginMicros / 2);
+          !candidate.isTakingOver
+              && (isIncumbent
+                  ? health.getDelayMicros() > bestMicros + marginMicros
+                  : health.getExpectedDelayMicros() > bestMicros + marginMicros / 2));
       candidate.setPenalty(
           LeaderCriterion.GATHERING, isAttracting ? computeGatheringPenalty(candidate) : 0);
     }

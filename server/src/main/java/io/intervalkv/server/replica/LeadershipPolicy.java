@@ -34,6 +34,9 @@ final class LeadershipPolicy {
   /** Covers the preparation of a transfer, and a stall of its source. */
   private static final long PREPARATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  /** A takeover under load raises the delays for up to this many minimum terms. */
+  private static final int TAKEOVER_FACTOR = 3;
+
   private final ReplicaEnvironment environment;
   private final RaftReplica raft;
   private final MemberPeers peers;
@@ -55,6 +58,7 @@ final class LeadershipPolicy {
   private int lastTargetId = Endpoints.NONE;
   private long lastTickCommitIndex;
   private long minTermEndNanos = Long.MIN_VALUE;
+  private long takeoverEndNanos = Long.MIN_VALUE;
   private long moveTargetDeadlineNanos = Long.MAX_VALUE;
 
   LeadershipPolicy(
@@ -93,6 +97,7 @@ final class LeadershipPolicy {
     }
     if (!isLeader) {
       minTermEndNanos = nowNanos + minTermNanos;
+      takeoverEndNanos = nowNanos + TAKEOVER_FACTOR * minTermNanos;
       lastTargetId = Endpoints.NONE;
     }
     if (!isLeader || !isMoveTargetSilent(shard)) {
@@ -119,6 +124,7 @@ final class LeadershipPolicy {
                   successionOffset,
                   minMatchIndex,
                   nowNanos < minTermEndNanos,
+                  nowNanos < takeoverEndNanos,
                   isPortBlocked,
                   Math.floorDiv(nowNanos - moveTargetDeadlineNanos, minTermNanos),
                   successor != null && nowNanos < preparationDeadlineNanos

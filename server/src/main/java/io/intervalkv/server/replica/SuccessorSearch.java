@@ -23,6 +23,7 @@ final class SuccessorSearch {
    * @param successionOffset see {@link ElectionPolicy#getSuccessionOffset}
    * @param minMatchIndex a follower with a shorter log would block the shard while it catches up
    * @param isTermNew whether the leader has led for less than the minimum term
+   * @param isTakingOver see {@link LeaderCandidate#isTakingOver}
    * @param moveTurn negative while the leader reaches the target of its move. Afterward, it counts
    *     the intervals in each of which one follower is asked whether it reaches that target.
    * @param preparedId the target of a transfer that should be completed, or {@link Endpoints#NONE}
@@ -34,6 +35,7 @@ final class SuccessorSearch {
       int successionOffset,
       long minMatchIndex,
       boolean isTermNew,
+      boolean isTakingOver,
       boolean isPortBlocked,
       long moveTurn,
       int preparedId,
@@ -147,6 +149,7 @@ final class SuccessorSearch {
                 .min()
                 .orElse(rank)
             : rank);
+    leader.isTakingOver = situation.isTakingOver;
     leader.setPenalty(LeaderCriterion.LOW_DELAY, isSlow ? 2 : 0);
     return leader;
   }

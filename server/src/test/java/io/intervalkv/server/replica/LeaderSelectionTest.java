@@ -31,6 +31,7 @@ class LeaderSelectionTest {
   private int[] utilizationPercents = {0, 0, 0};
   private int[] leaderPercents = {34, 34, 34};
   private int successionOffset;
+  private int takingOverNodeId;
   private Set<Integer> warmNodeIds = Set.of();
   private List<String> hosts = List.of("10.0.0.1", "10.0.0.2", "10.0.0.3");
 
@@ -61,6 +62,16 @@ class LeaderSelectionTest {
   void leavesLeaderOnlyBeyondMargin(int leaderDelayMicros, int expectedNodeId) {
     delaysMicros[1] = leaderDelayMicros;
     assertThat(selectNodeId(2, 1, 3)).isEqualTo(expectedNodeId);
+  }
+
+  @Test
+  void keepsLeaderWhoseTakeoverRaisesItsDelay() {
+    setWarmGroup(0, 100, 0);
+    delaysMicros[1] = 6000;
+    takingOverNodeId = 2;
+    assertThat(selectNodeId(2, 1, 3)).isEqualTo(2);
+    takingOverNodeId = 0;
+    assertThat(selectNodeId(2, 1, 3)).isNotEqualTo(2);
   }
 
   @Test
@@ -213,6 +224,7 @@ class LeaderSelectionTest {
                 leaderPercents[nodeId - 1],
                 saturatedNodeIds.contains(nodeId),
                 warmNodeIds.contains(nodeId)));
+    candidate.isTakingOver = nodeId == takingOverNodeId;
     LeaderCriterion failure = failuresByNodeId.get(nodeId);
     if (failure != null) {
       candidate.setFailed(failure, true);
