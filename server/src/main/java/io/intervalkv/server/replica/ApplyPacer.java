@@ -21,6 +21,7 @@ final class ApplyPacer {
   /** A follower applies the entries through this index without a further delay. */
   private long releasedIndex;
 
+  private long lastTickCommitIndex;
   private boolean isReleaseScheduled;
 
   ApplyPacer(EventLoop loop, RaftReplica raft) {
@@ -40,16 +41,17 @@ final class ApplyPacer {
           0,
           () -> {
             isReleaseScheduled = false;
-            releaseCommittedEntries();
+            releasedIndex = raft.getCommitIndex();
             raft.resumeApplying();
           });
     }
     return false;
   }
 
-  /** Also called in each tick, so that a log that is never completely synced delays no entry. */
-  void releaseCommittedEntries() {
-    releasedIndex = raft.getCommitIndex();
+  /** Releases the entries that have waited for a whole tick, because the log was never idle. */
+  void tick() {
+    releasedIndex = Math.max(releasedIndex, lastTickCommitIndex);
+    lastTickCommitIndex = raft.getCommitIndex();
   }
 
   void recordAppliedEntry(LogEntry entry) {

@@ -40,6 +40,7 @@ public final class LoopGroup {
   /** See {@link WriteScheduler#isActivation}. */
   final LongAdder sessionActivationCount = new LongAdder();
 
+  final WriteBudget writeBudget = new WriteBudget();
   final PassClock passClock = new PassClock();
 
   private final List<NettyEventLoop> loops = new CopyOnWriteArrayList<>();

@@ -59,7 +59,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
     this.output =
         new SocketOutput(
             loop,
-            isProxyListener ? SocketOutput.Batching.UNTIL_FLUSHED : selectBatching(handshake));
+            isProxyListener ? SocketOutput.Batching.UNTIL_FLUSHED : selectBatching(handshake, this instanceof OpenedSocket));
     this.lastInputNanos = loop.getMonotonicNanos();
     FormatRange formats = loop.group.formats;
     this.formatVersion =
@@ -68,12 +68,12 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
             : FormatRange.NO_VERSION;
   }
 
-  private static SocketOutput.Batching selectBatching(Handshake handshake) {
+  private static SocketOutput.Batching selectBatching(Handshake handshake, boolean isOpened) {
     if (handshake.assertedOrigin() != null) {
       return SocketOutput.Batching.PER_PASS;
     }
     return switch (handshake.purpose()) {
-      case REQUESTS -> SocketOutput.Batching.UNTIL_COMPLETE;
+      case REQUESTS -> isOpened && !handshake.isFromSession() ? SocketOutput.Batching.WITHIN_BUDGET : SocketOutput.Batching.UNTIL_COMPLETE;
       case REPLICATION -> SocketOutput.Batching.PER_ROUND;
       case CONTROL, BOOTSTRAP, GOSSIP, TIME, INITIALIZATION -> SocketOutput.Batching.NONE;
     };

@@ -108,7 +108,7 @@ final class OutputSource {
         switch (output.batching) {
           case NONE -> true;
           case UNTIL_COMPLETE -> !countAsPending(pendingConnectionCount > 0) || isUrgent;
-          case PER_ROUND, UNTIL_FLUSHED -> isUrgent;
+          case PER_ROUND, WITHIN_BUDGET, UNTIL_FLUSHED -> isUrgent;
           case PER_PASS -> false;
         };
     isChanged = false;

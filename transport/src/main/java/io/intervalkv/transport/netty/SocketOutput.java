@@ -49,6 +49,8 @@ final class SocketOutput {
     UNTIL_COMPLETE,
     /** The loops that are in a round. See {@link RoundWrites}. */
     PER_ROUND,
+    /** The {@link WriteBudget} of a node's own requests. */
+    WITHIN_BUDGET,
     /** A call of {@link NettyConnection#flush}. */
     UNTIL_FLUSHED,
     /** The frames of a proxy's other sessions. */

@@ -128,12 +128,16 @@ final class WriteScheduler {
         output.writePendingBytes(loop);
       } else {
         DelayedWrite write = output.delayWrite(nowNanos + delayNanos);
-        if (write != null) {
-          delayedWrites.add(write);
-          if (output.batching == SocketOutput.Batching.PER_PASS) {
-            group.passClock.addWrite();
-          }
+        if (write == null) {
+          continue;
         }
+        delayedWrites.add(write);
+        if (output.batching == SocketOutput.Batching.PER_PASS) {
+          group.passClock.addWrite();
+        }
+      }
+      if (output.batching == SocketOutput.Batching.WITHIN_BUDGET) {
+        group.writeBudget.addWrite(nowNanos);
       }
     }
     runDelayedWrites(nowNanos);
@@ -157,6 +161,7 @@ final class WriteScheduler {
     return switch (batching) {
       case NONE -> 0;
       case PER_ROUND -> group.roundWrites.maxDelayNanos;
+      case WITHIN_BUDGET -> group.writeBudget.computeDelayNanos(nowNanos);
       case UNTIL_COMPLETE ->
           Math.max(group.minWriteDelayNanos, group.replyRounds.getMaxDelayNanos(nowNanos));
       case UNTIL_FLUSHED ->

@@ -216,15 +216,14 @@ class MultiplexingTest {
     CompletableFuture<Void> earlyEnd = new CompletableFuture<>();
     late.loop.execute(
         () -> {
-          long delayNanos = TimeUnit.MILLISECONDS.toNanos(200);
-          late.loop.deferRequests(late.loop.getMonotonicNanos() + delayNanos);
-          late.loop.schedule(
-              delayNanos,
-              () -> {
-                roundStart.complete(null);
-                earlyEnd.join();
-                late.connection.send(writer -> writer.writeByte(0));
-              });
+          late.loop.deferRequests(late.loop.getMonotonicNanos() + TimeUnit.SECONDS.toNanos(1));
+          late.loop.deferRequests(late.loop.getMonotonicNanos());
+          // As if the previous iteration had ended, and this one were that of the deadline.
+          late.loop.poller.publishRound();
+          roundStart.complete(null);
+          earlyEnd.join();
+          late.connection.send(writer -> writer.writeByte(0));
+          late.loop.schedule(0, () -> {});
         });
     roundStart.join();
 
