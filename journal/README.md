@@ -86,6 +86,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Pacing packets and syncs](pacing.md)
 - [Polling for requests between rounds](request-polling.md)
 - [Costs that follow the load](rounds.md)
+- [Loops that share a thread, and one packet per round](shared-threads.md)
 - [The leader's memory, and proposal rounds](leader-memory-and-rounds.md)
 - [Cache misses on a shard's leader](leader-cache-misses.md)
 - [What every replica does for an entry](replica-path.md)

@@ -11,7 +11,7 @@ Independent testers found these on real processes.
 Callbacks on the loop still call the client on their own stack, and queueing a task can overflow too. So each call first pushes 400 small frames (`StackReserve`).
 An application's overflow then occurs there, before any shared state changes, and fails only its own call.
 
-The server keeps inline tasks. Only its log thread uses them, on a shallow platform stack without application code, and any error stops the node.
+The server kept inline tasks for its log thread, which has a shallow stack without application code, until its loops could [share a thread](shared-threads.md).
 
 **Cost.** A blocking call wakes the loop again. When the inline path was added, it and a change to the proxy together saved 31 of 345 µs per commit with virtual
 threads (`blocking-sessions.md`).

@@ -20,6 +20,7 @@ Own measurements, one core per target on a busy machine. Each row is the longest
 | ShardCommand | 60 s | 2.7 million | 332 | None |
 | LogRecovery | 90 s | 1.9 million | 625 | None |
 | SnapshotChunk | 90 s | 4.8 million | 487 | One, fixed before this run |
+| TimeFrame; CheckState; MetadataCommand | 60 s each | 14.6; 2.0; 4.5 million | 78; 104; 259 | None |
 | ShardLeader | 90 s | 178,000 | 3,520 | None; coverage was still growing |
 
 ## Findings

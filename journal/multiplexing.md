@@ -7,7 +7,8 @@ endpoint. The design documents give 13 µs per packet on loopback, 60 to 80 µs 
 
 ## Decisions
 
-`request-polling.md` later replaced the rule for replies, and removed the costs that the last section reports.
+`request-polling.md` later replaced the rule for replies, and removed the costs that the last section reports. `shared-threads.md` replaced that rule again,
+and returned to one replication socket per pair of nodes.
 
 | Question | Choice | Rejected, and why |
 |---|---|---|

@@ -62,7 +62,7 @@ On a slower host, the final code had 1,368 and 2,356 µs against the release's 1
 
 The handoff costs one wake-up, and the chosen variant saves another one, on the followers. Under load it had 0.72 instead of 0.88 context switches per commit, but no visible gain in a run whose
 CPU time drifted from 165 to 282 µs. So a loop that polls runs its own completions. With TLS only the loop writes its sockets, and the wake-up remains.
-Spinning before each wait was rejected on paper: it would use whole cores at low rates.
+`shared-threads.md` has since replaced this path and `ReplyBarrier`. Spinning before each wait was rejected on paper: it would use whole cores at low rates.
 
 ## What remains
 

@@ -76,5 +76,4 @@ A single loop needs no handoff and half of the packets, has 62% fewer wake-ups, 
 | Rounds of 8 ms under high load | About 23 µs less at 40,000/s by the roofline, but it would nearly halve the rate of a hot key |
 | The leader skips its sync or one follower while the others are fast | It removes the redundancy that hides a stalled host |
 
-The next step is one thread that runs several loops while they are mostly idle. It changes no format, and could save a part of the 73 µs.
-Gathered leaders also have a third of the replication packets, but nodes on one machine do not gather.
+`shared-threads.md` builds the next step, one thread for several loops, and repeats this bound.

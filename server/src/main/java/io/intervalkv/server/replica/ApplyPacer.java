@@ -8,7 +8,7 @@ import io.intervalkv.raft.RaftRole;
 /**
  * Keeps the entries that one replica applies from delaying more urgent work of its loop. A follower
  * applies them after it has synced and acknowledged the new ones, because only that is on the path
- * of a commit. See journal/rounds.md.
+ * of a commit. See journal/shared-threads.md.
  */
 final class ApplyPacer {
   /** A replica yields to the loop after applying this much, so that a replay delays no ping. */

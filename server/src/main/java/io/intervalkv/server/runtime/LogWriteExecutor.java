@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /**
  * Writes and syncs a log, one task at a time. While the disk is fast, a follower does that on the
- * thread that has read the entries and that will acknowledge them. See journal/rounds.md.
+ * thread that has read the entries and that will acknowledge them. See journal/shared-threads.md.
  */
 final class LogWriteExecutor implements BlockingExecutor {
   /** Beside a slower sync, a handoff costs little, and the sync would delay the loop's ticks. */

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /**
  * The syncs that the loops of one worker have started in one iteration. They run in parallel, and
  * their completions reach the loops together. That takes at most one wake-up, and the
- * acknowledgements share a packet. Thread-safe. See journal/rounds.md.
+ * acknowledgements share a packet. Thread-safe. See journal/shared-threads.md.
  */
 final class BlockingCallGroup {
   /** After this time, a slow call no longer delays the completions of the others. */

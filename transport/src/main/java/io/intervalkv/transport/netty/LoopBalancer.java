@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the loops of a node on as few threads as its load allows. Loops join another worker after
  * seconds of low load, and return to their own ones within about 50 ms of a high load, or when they
- * announce it. Thread-safe. See journal/rounds.md.
+ * announce it. Thread-safe. See journal/shared-threads.md.
  */
 final class LoopBalancer {
   /** Two workers merge if the sum of their utilizations is below this. */

@@ -11,7 +11,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /**
  * Runs the iterations of any number of loops on one thread. They share each wake-up and each socket
  * write, and pass input to each other without a queue. Each loop has a worker of its own, which
- * sleeps while the {@link LoopBalancer} lets another one run that loop. See journal/rounds.md.
+ * sleeps while the {@link LoopBalancer} lets another one run that loop. See
+ * journal/shared-threads.md.
  */
 final class LoopWorker implements ThreadAwareExecutor {
   final DeferringIoHandler ioHandler;

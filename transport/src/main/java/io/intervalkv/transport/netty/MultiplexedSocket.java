@@ -59,7 +59,9 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
     this.output =
         new SocketOutput(
             loop,
-            isProxyListener ? SocketOutput.Batching.UNTIL_FLUSHED : selectBatching(handshake, this instanceof OpenedSocket));
+            isProxyListener
+                ? SocketOutput.Batching.UNTIL_FLUSHED
+                : selectBatching(handshake, this instanceof OpenedSocket));
     this.lastInputNanos = loop.getMonotonicNanos();
     FormatRange formats = loop.group.formats;
     this.formatVersion =
@@ -73,7 +75,10 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
       return SocketOutput.Batching.PER_PASS;
     }
     return switch (handshake.purpose()) {
-      case REQUESTS -> isOpened && !handshake.isFromSession() ? SocketOutput.Batching.WITHIN_BUDGET : SocketOutput.Batching.UNTIL_COMPLETE;
+      case REQUESTS ->
+          isOpened && !handshake.isFromSession()
+              ? SocketOutput.Batching.WITHIN_BUDGET
+              : SocketOutput.Batching.UNTIL_COMPLETE;
       case REPLICATION -> SocketOutput.Batching.PER_ROUND;
       case CONTROL, BOOTSTRAP, GOSSIP, TIME, INITIALIZATION -> SocketOutput.Batching.NONE;
     };

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /**
  * Gives each client socket of a node one write per replication round: the loop that commits a round
  * last writes the replies of all loops. Replies that needed no round share that write. Thread-safe.
- * See journal/rounds.md.
+ * See journal/shared-threads.md.
  */
 final class ReplyRounds {
   private static final long NO_ROUND = Long.MAX_VALUE;

@@ -125,6 +125,7 @@ class LoopWorkerTest {
           .execute(() -> Sockets.moveChannel(channel, loops.get(1), () -> move.complete(null)));
       move.join();
       assertThat((Object) channel.eventLoop()).isSameAs(loops.get(1).getIoLoop());
+      channel.close().sync();
     }
   }
 
