@@ -68,3 +68,33 @@ starts its nodes with it, as they start by default. One run of 42 s at 7,000/s, 
 | With conflicts and a burst | 112 | 28 | 4.6 s |
 
 The later burst still caused about 18 on each node, in long intent queues and reply backlogs. The nodes of one run share their transactions, so the run does not show the gain in latency.
+
+## A takeover
+
+On 4-core machines, the successor's compilers used 1.3 to 1.9 cores for 1 to 2 s after about 100 deoptimizations. Its loops got half a core each, so its backlog stayed, and the leadership moved on.
+The traps were spread over some 50 methods, from elections to Netty's allocator, which no warm-up would all reach.
+
+**Wrong guess: traps are the only cause.** Without any, a takeover still started 400 compilations by C2. The warm-up had not finished. Of 335 methods that C2 compiled in one takeover, a server on 4 cores had compiled:
+
+| Warm-up | Methods | Start of the process to its listener |
+|---|---:|---:|
+| 3 s, one loop, all rows in the cache and the write buffers | 196 | 6.7 s |
+| 3 s, two loops, evictions, lookups in RocksDB and a preload | 133 | 7.9 s |
+| The same without tier 2 (`Tier3DelayOn`); also with lower thresholds for C2 | 157; 211 | 9.8; 9.0 s |
+| 6 s; without tier 2; also with lower thresholds | 234; **253**; 250 | 13.3; **13.5**; 11.8 s |
+| 10 s | 263 | 15.2 s |
+
+One node led 10 shards at 5,000/s and was killed. Its two successors had 3 cores each. The three warm-ups shared 6 cores, so 14 s here resemble 6 s on 4 cores. Single runs on a busy machine:
+
+| Warm-up | Traps | Deoptimizations in 3 s | Compilers' CPU in 4 s | Commit p99 of the second of the kill, and of the next two, ms |
+|---|---|---:|---:|---|
+| 3 s, the previous one | Default | 153 | 6.6 s | 266, 283, 162 |
+| 3 s | Default | 147 | 7.1 s | 245, 120, 115 |
+| 3 s | None | 22 | 3.8 s | 336, 299, 141 |
+| 14 s, without tier 2 | Default | 105 | 2.5 s | 250, 94, at most 35 |
+| **14 s, without tier 2** | **None** | 6 | 1.5 s | 218, 25, 24 |
+
+So the server now has both, although the first table of this file rejects the second for its CPU time, and each restart takes about 5 s longer.
+
+`-XX:CompilerThreadPriority` does nothing without `-XX:ThreadPriorityPolicy=1`, which prints a warning for other users than root. A nice value would also slow the warm-up, and
+[did not protect waking threads](latency-spikes.md#cpu-only-sched_idle-helps).

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +47,17 @@ public final class EmbeddedCluster implements AutoCloseable {
   private final List<NodeAddress> addresses;
   private final ClusterSettings settings;
   private final @Nullable TlsDirectory tls;
+  private final UnaryOperator<NodeConfig> configurator;
   private final Map<Integer, NodeServer> serversByIndex = new TreeMap<>();
 
   private EmbeddedCluster(
       List<NodeAddress> addresses,
       int shardCount,
       Path parentDirectory,
-      @Nullable Path tlsDirectory)
+      @Nullable Path tlsDirectory,
+      UnaryOperator<NodeConfig> configurator)
       throws IOException {
+    this.configurator = configurator;
     this.tls = TlsDirectory.openIfPresent(tlsDirectory);
     this.addresses = addresses;
     this.settings = new ClusterSettings(addresses, shardCount);
@@ -94,10 +98,26 @@ public final class EmbeddedCluster implements AutoCloseable {
    */
   public static EmbeddedCluster start(
       List<Integer> ports, int shardCount, Path parentDirectory, @Nullable Path tlsDirectory) {
+    return start(ports, shardCount, parentDirectory, tlsDirectory, UnaryOperator.identity());
+  }
+
+  /**
+   * Like {@link #start(List, int, Path, Path)}, for the server's warm-up. {@link NodeConfig} is
+   * internal, and may change in any release.
+   *
+   * @param configurator changes the configuration of each node
+   */
+  public static EmbeddedCluster start(
+      List<Integer> ports,
+      int shardCount,
+      Path parentDirectory,
+      @Nullable Path tlsDirectory,
+      UnaryOperator<NodeConfig> configurator) {
     List<NodeAddress> addresses =
         ports.stream().map(port -> new NodeAddress(PortAllocator.HOST, port)).toList();
     try {
-      return startNodes(new EmbeddedCluster(addresses, shardCount, parentDirectory, tlsDirectory));
+      return startNodes(
+          new EmbeddedCluster(addresses, shardCount, parentDirectory, tlsDirectory, configurator));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -154,8 +174,9 @@ public final class EmbeddedCluster implements AutoCloseable {
   public synchronized void startNode(int nodeIndex) {
     NodeAddress address = addresses.get(nodeIndex);
     NodeConfig config =
-        new NodeConfig(
-            address, "zone" + nodeIndex, settings, 1, NODE_MEMORY_BYTES, NodeTuning.DEFAULT);
+        configurator.apply(
+            new NodeConfig(
+                address, "zone" + nodeIndex, settings, 1, NODE_MEMORY_BYTES, NodeTuning.DEFAULT));
     serversByIndex.computeIfAbsent(
         nodeIndex,
         _ -> NodeServer.start(config, address, tls, directory.resolve("node" + nodeIndex)));

@@ -48,6 +48,8 @@ public enum Fault {
 
   private static final int MIN_REBUILD_DELAY_SECONDS = 5;
 
+  private static final int MAX_SHORT_WARMUP_SECONDS = 3;
+
   private final @Nullable NodeFault nodeFault;
 
   Fault(@Nullable NodeFault nodeFault) {
@@ -107,7 +109,7 @@ public enum Fault {
   public List<String> createServerFlags(int warmupSeconds, int seconds) {
     List<String> flags = new ArrayList<>();
     // A short run has no steady state to protect, and saves the time of the nodes' own warm-up.
-    if (warmupSeconds > (isMaintenance() ? 0 : ServerDefaults.WARMUP_SECONDS)) {
+    if (warmupSeconds > (isMaintenance() ? 0 : MAX_SHORT_WARMUP_SECONDS)) {
       flags.add("--warmup-seconds=" + Math.min(warmupSeconds, ServerDefaults.WARMUP_SECONDS));
     }
     if (this == MEMBERSHIP) {

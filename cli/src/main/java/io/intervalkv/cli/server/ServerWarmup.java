@@ -4,6 +4,7 @@ import static io.intervalkv.cli.server.WarmupLoad.runTransactions;
 
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.Database;
+import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.shard.concurrency.HandoverWarmup;
 import io.intervalkv.testkit.EmbeddedCluster;
 import io.intervalkv.transport.netty.PortAllocator;
@@ -34,8 +35,14 @@ import org.slf4j.LoggerFactory;
 final class ServerWarmup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerWarmup.class);
   private static final int NODE_COUNT = 3;
-  private static final int SHARD_COUNT = 6;
+  private static final int SHARD_COUNT = 12;
   private static final int THREAD_COUNT = 48;
+
+  /** With two, frames also pass between loops. */
+  private static final int LOOP_COUNT = 2;
+
+  /** Is below the size of the rows, so that some are evicted and read from the store. */
+  private static final long ROW_CACHE_BYTES = 512 << 10;
 
   /** Covers the start and the stop of the cluster. A full disk must not delay the node longer. */
   private static final Duration EXTRA_TIMEOUT = Duration.ofSeconds(15);
@@ -99,6 +106,20 @@ final class ServerWarmup {
     return List.copyOf(ports);
   }
 
+  /** The smallest memory budget also makes the write buffers reach RocksDB within the warm-up. */
+  private static NodeConfig configureNode(NodeConfig config) {
+    return new NodeConfig(
+        config.advertisedAddress(),
+        config.zone(),
+        config.cluster(),
+        LOOP_COUNT,
+        NodeConfig.MIN_MEMORY_BUDGET_BYTES,
+        ROW_CACHE_BYTES,
+        config.tuning(),
+        config.avoidsLeadership(),
+        config.clusterId());
+  }
+
   private static void runCluster(Duration loadDuration, int nodePort, @Nullable Path tlsDirectory)
       throws IOException {
     try (WarmupLogFilter _ = WarmupLogFilter.installFilter();
@@ -106,10 +127,17 @@ final class ServerWarmup {
             WarmupDirectory.createDirectory(Path.of(System.getProperty("java.io.tmpdir")));
         EmbeddedCluster cluster =
             EmbeddedCluster.start(
-                findPorts(nodePort), SHARD_COUNT, directory.getPath(), tlsDirectory);
+                findPorts(nodePort),
+                SHARD_COUNT,
+                directory.getPath(),
+                tlsDirectory,
+                ServerWarmup::configureNode);
         Database database = cluster.connect();
         ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      WarmupLoad.loadRows(database);
       long endNanos = System.nanoTime() + loadDuration.toNanos();
+      // Lightly loaded loops share a thread and have short rounds, which takes other branches.
+      runTransactions(database, endNanos - loadDuration.toNanos() * 5 / 6);
       for (int threadIndex = 0; threadIndex < THREAD_COUNT; threadIndex++) {
         executor.execute(() -> runTransactions(database, endNanos));
       }

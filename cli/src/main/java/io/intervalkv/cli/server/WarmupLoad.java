@@ -26,6 +26,8 @@ final class WarmupLoad {
   private static final int MAX_VALUE_BYTES = 512;
   private static final int TRANSACTIONS_PER_RARE_REQUEST = 100;
 
+  private static final int LOAD_TRANSACTION_COUNT = 20;
+
   private static final int CONTENDED_KEY_COUNT = 4;
   private static final int TRANSACTIONS_PER_CONFLICT = 8;
   private static final int BURST_TRANSACTION_COUNT = 2000;
@@ -36,6 +38,19 @@ final class WarmupLoad {
       TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(400));
 
   private WarmupLoad() {}
+
+  /** Writes more rows than the write buffers hold, which a new leader then preloads. */
+  static void loadRows(Database database) {
+    for (int count = 0; count < LOAD_TRANSACTION_COUNT; count++) {
+      database.runTransaction(
+          transaction -> {
+            Stream.generate(() -> drawKey(ThreadLocalRandom.current()))
+                .limit(KEY_COUNT / LOAD_TRANSACTION_COUNT)
+                .forEach(key -> transaction.put(key, new byte[MAX_VALUE_BYTES / 2]));
+            return null;
+          });
+    }
+  }
 
   /** Runs one transaction at a time, until {@link System#nanoTime} reaches {@code endNanos}. */
   static void runTransactions(Database database, long endNanos) {

@@ -4,7 +4,7 @@ package io.intervalkv.protocol.cluster;
 public final class ServerDefaults {
   public static final int PORT = 7400;
   public static final int SHARD_COUNT = 12;
-  public static final int WARMUP_SECONDS = 3;
+  public static final int WARMUP_SECONDS = 6;
 
   private ServerDefaults() {}
 }
