@@ -41,3 +41,17 @@ bits to share a row, and 128 for a replay. A caller can find two requests of its
 
 100,000 rows with a result of 8 bytes take 59.2 bytes each in their table. With 300,000 commits on a real node, all tables together fell from about 133 to 86 bytes per commit.
 Of those, 16 are the outcome, and about 10 are the other rows of that workload.
+
+## Expiry
+
+The aim was expiry without a scan. It is not met: a leader still pages through the rows eight times per retention, and deletes by transactions.
+
+| Option | Result |
+|---|---|
+| An index by time | Its entry repeats the 12 bytes of the key, which exceeds 60 bytes. With only the hash position, each expiry is a random read. Not built |
+| A namespace per period, dropped by range | Each call must read every period. At the peak, the keys occupy most hash positions, so the prefix filters would not spare those reads. Two periods double the space. Not built |
+| A compaction filter below a logged bound | No work of its own, and the best candidate. The Java binding has no filter callback, though the library exports the C one. Rows would vanish without a transaction, which checksums, open snapshots, repairs and large results must all allow for. Not built |
+| **A pass whose position follows the cluster time** | Chosen as the smallest correction |
+
+By reading: each term used to start a pass at the first row, at 50,000 rows a second. At the peak a shard has 43 million, so terms shorter than 15 minutes scanned
+all the time, and never reached the last rows. A term now reads one page, and then continues where the time says.

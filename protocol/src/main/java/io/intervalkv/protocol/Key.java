@@ -193,6 +193,13 @@ public final class Key implements Encodable, Comparable<Key> {
     return computeHash(bytes, offset, length);
   }
 
+  /** Returns a partition key of 4 bytes with {@code hashPosition}, by inverting the hash. */
+  public static byte[] createPartitionAt(int hashPosition) {
+    int hash = (hashPosition ^ (hashPosition >>> 16)) * 0x7ED1B41D;
+    hash = (hash ^ (hash >>> 13) ^ (hash >>> 26)) * 0xA5CB9243;
+    return CrcSuffix.appendSuffix(EMPTY, hash ^ (hash >>> 16));
+  }
+
   /**
    * Computes CRC-32C of a part of {@code bytes}, followed by the 32-bit finalizer of MurmurHash3,
    * which removes the linear structure of a CRC. This function is part of the durable format.

@@ -58,6 +58,13 @@ class KeyTest {
   }
 
   @Test
+  void createsAPartitionAtAnyHashPosition() {
+    for (int position : new int[] {0, 1, -1, Integer.MIN_VALUE, 0x12345678}) {
+      assertThat(Key.of(Key.createPartitionAt(position)).getHashPosition()).isEqualTo(position);
+    }
+  }
+
+  @Test
   void hashesOnlyThePartitionKey() {
     assertThat(Key.of("bin/17", "shelf").withNamespace("depot").getHashPosition())
         .isEqualTo(Key.of("bin/17").getHashPosition());

@@ -20,6 +20,7 @@ import io.intervalkv.server.shard.replicated.SnapshotPin;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +75,22 @@ class ShardRetentionTest {
     assertThat(readValue(oldKey)).isNull();
     assertThat(readValue(newKey)).isEqualTo(VALUE);
     assertThat(readValue(applicationKey)).isEqualTo(VALUE);
+  }
+
+  /** The rows fill 4 pages. A term reads the first one of both namespaces. */
+  @Test
+  void continuesThePassOverIdempotencyRowsInEachTerm() {
+    List<Key> keys = Stream.generate(this::createRowKey).limit(4000).toList();
+    keys.forEach(key -> shard.commitWrite(key, VALUE));
+    shard.eventCounts.clear();
+
+    advanceHours(24);
+    assertThat(keys).allMatch(key -> readValue(key) != null);
+    assertThat(shard.eventCounts.get("idempotency_pages"))
+        .isBetween(24 * 2 + 8 * 3, 24 * 3 + 8 * 6);
+
+    advanceHours(5);
+    assertThat(keys).allMatch(key -> readValue(key) == null);
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
@@ -20,20 +21,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the expired rows of idempotency keys. It pages through their namespace, and deletes with
+ * Deletes the expired rows of idempotency keys. It pages through their namespaces, and deletes with
  * ordinary transactions on this shard, so a row that was written again meanwhile is not lost.
+ *
+ * <p>The cluster time determines the hash position that a pass has reached. So its work is spread
+ * evenly, and a new leader continues it. See journal/idempotency-rows.md.
  */
 final class IdempotencyExpiry {
   private static final List<String> NAMESPACES =
       List.of(Key.IDEMPOTENCY_NAMESPACE, Key.NAMED_IDEMPOTENCY_NAMESPACE);
   private static final PageLimits PAGE_LIMITS = new PageLimits(1000, 256 * 1024);
 
-  /**
-   * A row is deleted after at most this fraction of the retention more, plus the time of a pass.
-   */
+  /** A row is deleted after at most this fraction of the retention more. */
   private static final int PASSES_PER_RETENTION = 8;
 
   private static final long PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -64,19 +67,79 @@ final class IdempotencyExpiry {
   }
 
   void scheduleFirstPass() {
-    term.schedule(settings.maintenanceInterval().toNanos(), () -> readPage(0, null));
+    term.schedule(
+        settings.maintenanceInterval().toNanos(), () -> NAMESPACES.forEach(this::joinPass));
   }
 
-  private void readPage(int namespaceIndex, @Nullable Key afterKey) {
+  /** Reads the first page in any case, because it is the only one of most shards. */
+  private void joinPass(String namespace) {
+    long passMicros = getPassNanos() / 1000;
+    long elapsedMicros = Math.floorMod(loopContext.getClusterMicros(), passMicros);
+    long passStartNanos = term.getMonotonicNanos() - elapsedMicros * 1000;
+    HashRange range = getRange();
+    long position =
+        range.start()
+            + (long) ((double) elapsedMicros / passMicros * (range.end() - range.start()));
+    readPage(
+        namespace,
+        null,
+        lastKey ->
+            schedulePage(
+                namespace,
+                lastKey != null && Integer.toUnsignedLong(lastKey.getHashPosition()) < position
+                    ? Key.of(namespace, Key.createPartitionAt((int) position), new byte[0])
+                    : lastKey,
+                passStartNanos));
+  }
+
+  /**
+   * @param afterKey null if the pass that began at {@code passStartNanos} is complete
+   */
+  private void schedulePage(String namespace, @Nullable Key afterKey, long passStartNanos) {
+    HashRange range = getRange();
+    double completeRatio =
+        afterKey == null
+            ? 1
+            : (double) (Integer.toUnsignedLong(afterKey.getHashPosition()) - range.start())
+                / (range.end() - range.start());
+    long nowNanos = term.getMonotonicNanos();
+    long dueNanos =
+        Math.max(
+            nowNanos + PAGE_DELAY_NANOS, passStartNanos + (long) (completeRatio * getPassNanos()));
+    term.schedule(
+        dueNanos - nowNanos,
+        () ->
+            readPage(
+                namespace,
+                afterKey,
+                lastKey ->
+                    schedulePage(
+                        namespace, lastKey, afterKey == null ? dueNanos : passStartNanos)));
+  }
+
+  private long getPassNanos() {
+    return settings.idempotencyRetention().toNanos() / PASSES_PER_RETENTION;
+  }
+
+  private HashRange getRange() {
+    return loopContext.getClusterMap().getShard(shardId).range();
+  }
+
+  private void readPage(
+      String namespace, @Nullable Key afterKey, Consumer<@Nullable Key> lastKeyHandler) {
+    loopContext.countEvent("idempotency_pages");
     store.enumerateRows(
-        NAMESPACES.get(namespaceIndex),
+        namespace,
         afterKey,
         Long.MAX_VALUE,
         PAGE_LIMITS,
-        page -> expireRows(namespaceIndex, page));
+        page -> {
+          lastKeyHandler.accept(page.lastKey());
+          expireRows(page);
+        });
   }
 
-  private void expireRows(int namespaceIndex, RowPage page) {
+  private void expireRows(RowPage page) {
     Duration retention = settings.idempotencyRetention();
     long nowMicros = loopContext.getClusterMicros();
     long expiryVersion =
@@ -90,11 +153,6 @@ final class IdempotencyExpiry {
             .filter(row -> row.writeVersion() < expiryVersion)
             .map(row -> new KeyAccess(row.key(), row.writeVersion(), true, null))
             .toList();
-    int nextIndex = (namespaceIndex + (page.lastKey() == null ? 1 : 0)) % NAMESPACES.size();
-    boolean isPassComplete = nextIndex < namespaceIndex;
-    term.schedule(
-        isPassComplete ? retention.toNanos() / PASSES_PER_RETENTION : PAGE_DELAY_NANOS,
-        () -> readPage(nextIndex, page.lastKey()));
     if (!deletes.isEmpty()) {
       term.schedule(0, () -> deleteRows(deletes, nowMicros));
     }
