@@ -23,9 +23,20 @@ In each run, the goodput was back at its peak in the second period after the ove
 
 **Cost.** During such an overload, a refusal arrives up to 5 s later.
 
-**Open.** No delay slows arrivals at a fixed rate, so their refusals still take the CPU. A limit on the streams of an HTTP/2 connection would queue them in the caller,
+**At first open.** No delay slows arrivals at a fixed rate, so their refusals still take the CPU. A limit on the streams of an HTTP/2 connection would queue them in the caller,
 but could not report `OVERLOADED`, and would not bound many connections. And 9,000 admitted calls halve the goodput without any refusal; collector pauses
 of 100 to 200 ms every 0.7 s explain a part of that. Both are ratios of CPU time, which no deterministic test shows: the simulator has no gateway.
 A test that counts the refused streams, or their tasks on a loop, would prescribe one remedy, and could pass while the goodput still falls.
+
+**The limit of streams** was built later. A gateway on one core, with 4 connections that offered 14,000 updates of 6 keys a second for 8 s, one run each on a busy machine. Its peak was about 9,000/s.
+
+| Streams per connection | Commits/s during the overload |
+|---|---|
+| No limit | 821 to 4,049, beside up to 15,600 refusals |
+| 2,048 | 2,526 to 7,300 |
+| 256 | 7,205 to 9,025, and two seconds with 4,470 and 5,814 |
+
+The limit is 512, of which calls for an unavailable shard may take half. The backlog stays in the caller, and took over 8 s to drain, since that caller set no deadline.
+The pacer and the tracking of outages remain: the first covers many connections, and without the second an outage would fill the streams of each connection.
 
 **Tests.** `CallBudgetTest.admitsACallWhileRefusedOnesAreOpen` fails if all open calls count. `RefusalPacerTest.delaysTheSameAnswersAfterManyRefusals` fails without the delay.

@@ -1,8 +1,10 @@
 package io.intervalkv.gateway;
 
+import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
+import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.intervalkv.gateway.v1.Error.Code;
 import java.time.Duration;
@@ -30,6 +32,12 @@ final class CallBudget extends ServerStreamTracer.Factory {
    */
   private static final int FREE_REFUSED_BYTES = 16 << 10;
 
+  /** The limit of HTTP/2 streams. Thousands of open calls would halve the goodput. */
+  static final int MAX_CONNECTION_CALL_COUNT = 512;
+
+  private static final Attributes.Key<AtomicInteger> STALLED_COUNT_KEY =
+      Attributes.Key.create("intervalkv-stalled-count");
+
   private static final Context.Key<Account> ACCOUNT_KEY = Context.key("intervalkv-account");
 
   private final int maxCallCount;
@@ -47,6 +55,16 @@ final class CallBudget extends ServerStreamTracer.Factory {
     this.maxBufferedBytes = settings.maxBufferedBytes();
     this.maxRefusedBytes = Math.max(GatewaySettings.MAX_MESSAGE_BYTES, maxBufferedBytes / 2);
     this.refusalPacer = new RefusalPacer(settings.loopCount(), System.nanoTime());
+  }
+
+  /** Returns a filter that gives each connection its own count of stalled calls. */
+  static ServerTransportFilter createConnectionFilter() {
+    return new ServerTransportFilter() {
+      @Override
+      public Attributes transportReady(Attributes attributes) {
+        return attributes.toBuilder().set(STALLED_COUNT_KEY, new AtomicInteger()).build();
+      }
+    };
   }
 
   /** Returns the account of the call whose handler runs on this thread. */
@@ -80,6 +98,7 @@ final class CallBudget extends ServerStreamTracer.Factory {
   final class Account extends ServerStreamTracer {
     private final boolean isCounted = tryAdmitCall();
     private boolean isStalled;
+    private AtomicInteger connectionStalledCount = new AtomicInteger();
     private Runnable releaseHandler = () -> {};
     private Context.@Nullable CancellableContext streamContext;
     private long chargedBytes;
@@ -127,7 +146,7 @@ final class CallBudget extends ServerStreamTracer.Factory {
     /** Returns whether the call may begin to wait for an unavailable shard, and then marks it. */
     synchronized boolean tryStall() {
       boolean isAllowed =
-          (isStalled || stalledCount.get() < maxCallCount)
+          (isStalled || (stalledCount.get() < maxCallCount && connectionStalledCount.get() < MAX_CONNECTION_CALL_COUNT / 2))
               && bufferedBytes.get() <= maxBufferedBytes / 2;
       if (isAllowed) {
         setStalled(true);
@@ -139,6 +158,7 @@ final class CallBudget extends ServerStreamTracer.Factory {
       if (isStalled != (isNowStalled && referenceCount > 0)) {
         isStalled = !isStalled;
         stalledCount.addAndGet(isStalled ? 1 : -1);
+        connectionStalledCount.addAndGet(isStalled ? 1 : -1);
       }
     }
 
@@ -228,6 +248,11 @@ final class CallBudget extends ServerStreamTracer.Factory {
         releaseHandler.run();
         callCount.decrementAndGet();
       }
+    }
+
+    @Override
+    public synchronized void serverCallStarted(ServerCallInfo<?, ?> callInfo) {
+      connectionStalledCount = Objects.requireNonNullElse(callInfo.getAttributes().get(STALLED_COUNT_KEY), connectionStalledCount);
     }
 
     @Override

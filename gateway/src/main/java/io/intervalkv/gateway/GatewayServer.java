@@ -113,6 +113,9 @@ public final class GatewayServer implements AutoCloseable {
             .decompressorRegistry(
                 DecompressorRegistry.emptyInstance()
                     .with(Codec.Identity.NONE, /* advertised= */ false))
+            // The excess then waits in its caller. A refusal would cost half as much as a commit.
+            .maxConcurrentCallsPerConnection(CallBudget.MAX_CONNECTION_CALL_COUNT)
+            .addTransportFilter(CallBudget.createConnectionFilter())
             .keepAliveTime(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
             .keepAliveTimeout(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)

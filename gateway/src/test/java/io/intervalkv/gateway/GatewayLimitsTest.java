@@ -21,6 +21,8 @@ import io.intervalkv.testkit.EmbeddedCluster;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -164,6 +166,26 @@ class GatewayLimitsTest {
       stream.call().halfClose();
       smallGateway.waitUntilIdle();
       assertThat(smallGateway.sendRequest(createRead("key")).hasRows()).isTrue();
+    }
+  }
+
+  @Test
+  void leavesStreamsAboveTheLimitOfAConnectionInTheCaller() throws Exception {
+    try (TestGateway largeGateway = new TestGateway(CLUSTER, 10_000, 32 << 20)) {
+      var options = TransactionOptions.newBuilder().setTimeoutMs(120_000);
+      TestGateway.Stream firstStream = largeGateway.openStream();
+      firstStream.sendRequest(createWrites().setOptions(options));
+      for (int count = 1; count < CallBudget.MAX_CONNECTION_CALL_COUNT; count++) {
+        largeGateway.openStream().sendRequest(createWrites().setOptions(options));
+      }
+
+      TestGateway.Stream waitingStream = largeGateway.openStream();
+      TransactRequest read = createRead("key").build();
+      assertThatThrownBy(() -> waitingStream.call().write(read, 200, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+      firstStream.call().halfClose();
+
+      assertThat(waitingStream.sendRequest(createRead("key")).hasRows()).isTrue();
     }
   }
 
