@@ -146,7 +146,9 @@ final class CallBudget extends ServerStreamTracer.Factory {
     /** Returns whether the call may begin to wait for an unavailable shard, and then marks it. */
     synchronized boolean tryStall() {
       boolean isAllowed =
-          (isStalled || (stalledCount.get() < maxCallCount && connectionStalledCount.get() < MAX_CONNECTION_CALL_COUNT / 2))
+          (isStalled
+                  || (stalledCount.get() < maxCallCount
+                      && connectionStalledCount.get() < MAX_CONNECTION_CALL_COUNT / 2))
               && bufferedBytes.get() <= maxBufferedBytes / 2;
       if (isAllowed) {
         setStalled(true);
@@ -252,7 +254,9 @@ final class CallBudget extends ServerStreamTracer.Factory {
 
     @Override
     public synchronized void serverCallStarted(ServerCallInfo<?, ?> callInfo) {
-      connectionStalledCount = Objects.requireNonNullElse(callInfo.getAttributes().get(STALLED_COUNT_KEY), connectionStalledCount);
+      connectionStalledCount =
+          Objects.requireNonNullElse(
+              callInfo.getAttributes().get(STALLED_COUNT_KEY), connectionStalledCount);
     }
 
     @Override

@@ -87,9 +87,7 @@ public final class IterationSampler {
             elapsedNanos,
             nowNanos - lastSampleNanos,
             requestCount,
-            isLoaded && newTransactionCount > 1
-                ? Arrays.stream(recentPriorities).min().orElseThrow()
-                : 0);
+            newTransactionCount > 1 ? Arrays.stream(recentPriorities).min().orElseThrow() : 0);
     isRunning = listener.handleSample(sample) || isLoaded;
     lastSampleNanos = nowNanos;
     requestCount = 0;

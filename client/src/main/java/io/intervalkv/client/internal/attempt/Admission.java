@@ -197,23 +197,31 @@ public final class Admission extends AdmissionQueues.Waiter {
       }
       if (!limiter.queues.isEmpty() && isQueuedBehind(createOverload(shardId))) {
         slowestShardId = shardId;
+        recordThrottling(/* isThrottled= */ true);
         return recordMissing(createOverload(shardId));
       }
     }
     long nowNanos = session.getNowNanos();
     priority = limiter.priorities.drawPriority(session.getLoop().getRandom(), nowNanos);
     // A waiter that changed its queue although the present shard refuses it would cost CPU forever.
-    isAdmitted =
-        !(isWaitingForThreshold() && priority < getThreshold(slowestShardId, nowNanos))
-            && priority >= findThreshold(accesses, shardIdGetter, nowNanos);
+    if (!isWaitingForThreshold() || priority >= getThreshold(slowestShardId, nowNanos)) {
+      int threshold = findThreshold(accesses, shardIdGetter, nowNanos);
+      isAdmitted = priority >= threshold;
+      recordThrottling(threshold > 0);
+    }
     if (isAdmitted) {
       missingResource = null;
       limiter.window.recordAttempt(nowNanos);
     } else {
       missingResource = createOverload(slowestShardId);
-      limiter.recordDeferral(this::areAllShardsOverloaded, nowNanos);
     }
     return isAdmitted;
+  }
+
+  private void recordThrottling(boolean isThrottled) {
+    if (!isResuming) {
+      limiter.recordThrottling(isThrottled, this::areAllShardsOverloaded, session.getNowNanos());
+    }
   }
 
   private boolean isWaitingForThreshold() {

@@ -24,22 +24,14 @@ public final class SheddingRule {
   /** A backlog that delays no call by this many periods costs less than its refusal. */
   private static final int MIN_WAIT_PERIOD_COUNT = 2;
 
-  /** With {@link Scope#SOME_SHARDS}, no call is refused before this many periods. */
-  private static final int PARTIAL_WAIT_PERIOD_COUNT = 3;
+  /** A call that is no excess is refused only after this many periods. */
+  private static final int MAX_WAIT_PERIOD_COUNT = 3;
 
   /** A wait below this fraction of a period is neither a sign of an overload nor shed. */
   private static final int SHORT_WAIT_DIVISOR = 4;
 
   /** A pause of the process, or a few admissions in a row, do not end an overload. */
   private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** What is overloaded. */
-  enum Scope {
-    SESSION,
-    ALL_SHARDS,
-    /** A leader has often just taken over, and soon serves the backlog. */
-    SOME_SHARDS
-  }
 
   private final EventLoop loop;
   private final IntSupplier openCallCounter;
@@ -66,25 +58,26 @@ public final class SheddingRule {
 
   /**
    * Reports that a call is still not admitted after {@code waitNanos}, and returns whether to
-   * refuse it.
+   * refuse it. A refusal at this point is expensive, and a slow leader often recovers in a second.
+   *
+   * @param isLocal whether the session's own CPU is saturated
+   * @param isExcess whether so many calls wait that those with short waits must go too
    */
-  boolean shouldRefuse(long timeoutNanos, long waitNanos, Scope scope) {
+  boolean shouldRefuse(long timeoutNanos, long waitNanos, boolean isLocal, boolean isExcess) {
     if (waitNanos < computePeriodNanos(timeoutNanos) / SHORT_WAIT_DIVISOR) {
       return false;
     }
     long nowNanos = loop.getMonotonicNanos();
-    recordWait(timeoutNanos, waitNanos, scope == Scope.SESSION, nowNanos >= overloadEndNanos);
+    recordWait(timeoutNanos, waitNanos, isLocal, nowNanos >= overloadEndNanos);
     overloadEndNanos = nowNanos + MAX_GAP_NANOS;
     return isShedding()
-        && (scope != Scope.SOME_SHARDS
-            || isUrgent()
-            || waitNanos >= PARTIAL_WAIT_PERIOD_COUNT * computePeriodNanos(timeoutNanos));
+        && (isExcess || waitNanos >= MAX_WAIT_PERIOD_COUNT * computePeriodNanos(timeoutNanos));
   }
 
   /**
    * A saturated loop also slows the thread that submits a finite burst, which then takes longer.
    */
-  private boolean isUrgent() {
+  boolean isUrgent() {
     return openCallCounter.getAsInt() > LARGE_CALL_COUNT && !hasLocalWait;
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * The calls that a session has yet to start, with the earliest deadline first. They wait for the
@@ -37,6 +38,7 @@ public final class StartQueue {
           Comparator.comparingLong(Entry::refusalNanos).thenComparingLong(Entry::sequenceNumber));
   private final AtomicInteger callCount;
   private final BooleanSupplier shardBacklogCheck;
+  private final IntSupplier maxWaitingCounter;
   private final AtomicLong nextSequenceNumber = new AtomicLong();
 
   /** Stays true while the next slice waits for the window. */
@@ -50,13 +52,16 @@ public final class StartQueue {
    * @param callCount is kept equal to the count of the queued calls
    * @param shardBacklogCheck returns whether a new call would only wait for its shards, which costs
    *     more
+   * @param maxWaitingCounter returns how many calls should wait while the session sheds
    */
   StartQueue(
       EventLoop loop,
       SheddingRule shedding,
       CallWindow window,
       AtomicInteger callCount,
-      BooleanSupplier shardBacklogCheck) {
+      BooleanSupplier shardBacklogCheck,
+      IntSupplier maxWaitingCounter) {
+    this.maxWaitingCounter = maxWaitingCounter;
     this.shardBacklogCheck = shardBacklogCheck;
     this.loop = loop;
     this.shedding = shedding;
@@ -134,7 +139,8 @@ public final class StartQueue {
           && !shedding.shouldRefuse(
               timeoutNanos,
               waitNanos,
-              window.isBounded() ? SheddingRule.Scope.SESSION : SheddingRule.Scope.ALL_SHARDS)) {
+              window.isBounded(),
+              callCount.get() > 2 * maxWaitingCounter.getAsInt())) {
         entries.add(entry);
         waitForWindow(Math.min(POLL_INTERVAL_NANOS, timeoutNanos / 16));
         return;
@@ -179,7 +185,7 @@ public final class StartQueue {
     return new DatabaseOverloadedException(
         (isLocal || window.isBounded()
                 ? "the session or its machine is"
-                : "the proxy, or the leaders of all shards, are")
+                : "the proxy, or the leaders that most calls need, are")
             + " overloaded; "
             + effect);
   }

@@ -2,7 +2,6 @@ package io.intervalkv.client.internal.limiter;
 
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.internal.future.Futures;
-import io.intervalkv.client.internal.limiter.SheddingRule.Scope;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.Map;
@@ -34,12 +33,16 @@ public final class TransactionLimiter {
   /**
    * In an overload that affects all calls, this many may wait, or a quarter of the running ones.
    */
-  private static final int MIN_SHEDDING_QUEUE_COUNT = 4;
+  private static final int MIN_SHEDDING_QUEUE_COUNT = 2;
 
   /** More large commits would only compete for the same queues of the nodes. */
   private static final long MAX_LARGE_COMMIT_BYTES = 32 << 20;
 
   private static final long OVERLOAD_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** With fewer of the attempts under a threshold, the others are worth running each body. */
+  private static final double MIN_THROTTLED_RATIO = 0.75;
+
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** The part of a short timeout that is left for the transaction itself. */
@@ -75,6 +78,7 @@ public final class TransactionLimiter {
   public final BurstBudget burstBudget;
   public final Priorities priorities = new Priorities();
   private long largeCommitBytes;
+  private double throttledRatio;
   private long overloadCheckNanos = Long.MIN_VALUE;
 
   private final EventLoop loop;
@@ -99,7 +103,14 @@ public final class TransactionLimiter {
             new DelayProbe(loop, virtualThreadStarter),
             this::getRunningCount,
             loop.getMonotonicNanos());
-    startQueue = new StartQueue(loop, shedding, window, queuedCallCount, () -> hasEnoughWaiters(0));
+    startQueue =
+        new StartQueue(
+            loop,
+            shedding,
+            window,
+            queuedCallCount,
+            () -> hasEnoughWaiters(0),
+            this::getMaxWaitingCount);
     queues = new AdmissionQueues(loop, shedding, window, startQueue);
     burstBudget = new BurstBudget(loop.getMonotonicNanos());
   }
@@ -128,10 +139,13 @@ public final class TransactionLimiter {
       return new DatabaseOverloadedException(
           "the session is overloaded; its open calls have reached their share of the heap");
     }
-    if (shedding.isShedding() && hasEnoughWaiters(queuedCallCount.get())) {
+    if (shedding.isShedding()
+        && (hasEnoughWaiters(queuedCallCount.get())
+            || (window.isBounded() && queuedCallCount.get() >= getMaxWaitingCount()))) {
       shedding.recordRefusal();
       return startQueue.createRefusal(
-          /* isLocal= */ false, "calls keep arriving faster than they can be served");
+          /* isLocal= */ !isClusterOverloaded,
+          "calls keep arriving faster than they can be served");
     }
     if (shedding.isShedding() && queuedCallCount.get() >= MAX_SHEDDING_QUEUE_COUNT) {
       return new DatabaseOverloadedException(
@@ -141,11 +155,13 @@ public final class TransactionLimiter {
     return null;
   }
 
-  /** Returns whether an overload affects every call, and enough wait for any free capacity. */
+  /** Returns whether thresholds affect nearly every call, and enough wait for any free capacity. */
   private boolean hasEnoughWaiters(int queuedCount) {
-    int waitingCount = queuedCount + queues.getSheddableCount();
-    return (window.isBounded() || isClusterOverloaded)
-        && waitingCount >= Math.max(MIN_SHEDDING_QUEUE_COUNT, getRunningCount() / 4);
+    return isClusterOverloaded && queuedCount + queues.getSheddableCount() >= getMaxWaitingCount();
+  }
+
+  private int getMaxWaitingCount() {
+    return Math.max(MIN_SHEDDING_QUEUE_COUNT, getRunningCount() / 4);
   }
 
   /** Returns whether a new call may bypass the {@link StartQueue}. Must precede its acceptance. */
@@ -202,24 +218,34 @@ public final class TransactionLimiter {
   }
 
   /**
-   * Reports that a threshold has deferred an attempt. If all shards have one, the limiter needs no
-   * keys to refuse the excess.
+   * Reports the first admission check of an attempt. The limiter refuses calls without their keys
+   * only if most need a throttled shard, and either all shards are throttled, or the session lacks
+   * the CPU to find the other calls.
+   *
+   * @param clusterOverloadCheck returns whether all shards have a threshold
    */
-  public void recordDeferral(BooleanSupplier clusterOverloadCheck, long nowNanos) {
-    if (nowNanos >= overloadCheckNanos) {
+  public void recordThrottling(
+      boolean isThrottled, BooleanSupplier clusterOverloadCheck, long nowNanos) {
+    // The negative target keeps the mean from becoming a subnormal number, which is slow.
+    throttledRatio =
+        Math.max(0, throttledRatio + ((isThrottled ? 1 : -0.01) - throttledRatio) / 16);
+    if (throttledRatio < MIN_THROTTLED_RATIO) {
+      if (isClusterOverloaded) {
+        isClusterOverloaded = false;
+      }
+    } else if (!isClusterOverloaded && nowNanos >= overloadCheckNanos) {
       overloadCheckNanos = nowNanos + OVERLOAD_CHECK_INTERVAL_NANOS;
-      isClusterOverloaded = clusterOverloadCheck.getAsBoolean();
+      isClusterOverloaded = window.isBounded() || clusterOverloadCheck.getAsBoolean();
     }
   }
 
   /** Returns whether to refuse an attempt that has waited for a threshold for {@code waitNanos}. */
   public boolean shouldShed(long timeoutNanos, long waitNanos) {
-    return shedding.shouldRefuse(
-        timeoutNanos,
-        waitNanos,
-        window.isBounded()
-            ? Scope.SESSION
-            : isClusterOverloaded ? Scope.ALL_SHARDS : Scope.SOME_SHARDS);
+    boolean isExcess =
+        isClusterOverloaded
+            ? queues.getSheddableCount() > 2 * getMaxWaitingCount()
+            : shedding.isUrgent();
+    return shedding.shouldRefuse(timeoutNanos, waitNanos, window.isBounded(), isExcess);
   }
 
   public boolean hasLargeCommitCapacity() {

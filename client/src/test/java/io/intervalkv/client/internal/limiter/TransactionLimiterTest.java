@@ -2,7 +2,6 @@ package io.intervalkv.client.internal.limiter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.client.internal.limiter.SheddingRule.Scope;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -43,7 +42,8 @@ class TransactionLimiterTest {
       endCalls(endedCount);
       addCalls(addedCount);
       long waitNanos = Duration.ofMillis(100L * step).toNanos();
-      limiter.shedding.shouldRefuse(TIMEOUT_NANOS, waitNanos, Scope.ALL_SHARDS);
+      limiter.shedding.shouldRefuse(
+          TIMEOUT_NANOS, waitNanos, /* isLocal= */ false, /* isExcess= */ true);
     }
 
     assertThat(limiter.shedding.isShedding()).isEqualTo(isSheddingExpected);
@@ -59,7 +59,9 @@ class TransactionLimiterTest {
       loop.advanceClocks(Duration.ofMillis(100));
       addCalls(20);
       long waitNanos = Duration.ofMillis(600).toNanos();
-      assertThat(limiter.shedding.shouldRefuse(TIMEOUT_NANOS, waitNanos, Scope.ALL_SHARDS))
+      assertThat(
+              limiter.shedding.shouldRefuse(
+                  TIMEOUT_NANOS, waitNanos, /* isLocal= */ false, /* isExcess= */ true))
           .isFalse();
     }
   }
