@@ -2,8 +2,8 @@ package io.intervalkv.server.replica;
 
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogEntry;
-import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.raft.RaftRole;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps the entries that one replica applies from delaying more urgent work of its loop. A follower
@@ -15,7 +15,8 @@ final class ApplyPacer {
   private static final int QUANTUM_BYTES = 256 << 10;
 
   private final EventLoop loop;
-  private final RaftReplica raft;
+  private final LongSupplier commitIndex;
+  private final Runnable resumeTask;
   private long quantumBytes;
 
   /** A follower applies the entries through this index without a further delay. */
@@ -24,25 +25,33 @@ final class ApplyPacer {
   private long lastTickCommitIndex;
   private boolean isReleaseScheduled;
 
-  ApplyPacer(EventLoop loop, RaftReplica raft) {
+  /**
+   * @param resumeTask makes Raft offer a declined entry again
+   */
+  ApplyPacer(EventLoop loop, LongSupplier commitIndex, Runnable resumeTask) {
     this.loop = loop;
-    this.raft = raft;
+    this.commitIndex = commitIndex;
+    this.resumeTask = resumeTask;
   }
 
-  /** Returns whether {@code entry} may be applied now. If not, Raft offers it again. */
-  boolean admitEntry(LogEntry entry) {
-    if (raft.getRole() != RaftRole.FOLLOWER || entry.index() <= releasedIndex) {
+  /**
+   * Returns whether {@code entry} may be applied now.
+   *
+   * @param isLogDurable if false, the caller must offer the entry again after the sync
+   */
+  boolean admitEntry(LogEntry entry, RaftRole role, boolean isLogDurable) {
+    if (role != RaftRole.FOLLOWER || entry.index() <= releasedIndex) {
       return quantumBytes < QUANTUM_BYTES;
     }
-    if (!isReleaseScheduled && raft.getDurableIndex() >= raft.getLastIndex()) {
+    if (!isReleaseScheduled && isLogDurable) {
       isReleaseScheduled = true;
       // A timer runs after the socket writes of this iteration, which a task does not.
       loop.schedule(
           0,
           () -> {
             isReleaseScheduled = false;
-            releasedIndex = raft.getCommitIndex();
-            raft.resumeApplying();
+            releasedIndex = commitIndex.getAsLong();
+            resumeTask.run();
           });
     }
     return false;
@@ -51,7 +60,7 @@ final class ApplyPacer {
   /** Releases the entries that have waited for a whole tick, because the log was never idle. */
   void tick() {
     releasedIndex = Math.max(releasedIndex, lastTickCommitIndex);
-    lastTickCommitIndex = raft.getCommitIndex();
+    lastTickCommitIndex = commitIndex.getAsLong();
   }
 
   void recordAppliedEntry(LogEntry entry) {
@@ -60,7 +69,7 @@ final class ApplyPacer {
       loop.execute(
           () -> {
             quantumBytes = 0;
-            raft.resumeApplying();
+            resumeTask.run();
           });
     }
   }
