@@ -89,3 +89,46 @@ A second series changed one thing at a time from the last row. The hosts became 
 ## The third question
 
 With one reply per round, one socket per peer and the session limiter: which intervals are best, and what does a failover cost? Then, on nine servers: where does a successor's time go in its first seconds?
+
+The build is `bde38e21` with switches, on hosts with a floor of 28 and 34 ms. Each row is one or two windows of 8 s, in which the p99 also follows the hosts.
+
+| Cost of a proxy's write, µs; round, ms | Commit p50 / p99, ms | Packets/s of a leader; a client machine |
+|---|---|---|
+| 110; 3.3 | 23.6 / 89 | 18,700; 21,500 |
+| 134; 4, the defaults | 23.5 / 75 | 16,700; 18,400 |
+| 167; 5 | 22.7 / 48 | 13,600; 15,600 |
+| 200; 6 | 23.5 / 53 | 11,700; 13,100 |
+| **200; 4, chosen** | **20.9 / 43** | 12,500; 13,900 |
+| 200; 3 | 21.7 / 46 | 13,300; 14,100 |
+| 267; 4 | 23.8 / 50 | 8,800; 11,000 |
+| 200; 4, with both loops of a leader on one thread up to 95% | 22.5 / 52 | 11,400; 13,300 |
+| 167; 2.5, and 167; 5 with shorter pauses of the proxy | Collapses, each after a leader had lost an election | 20,000 to 23,000 |
+
+**Wrong guess:** the pass and the round should be equally long. With one reply per round and none without a request, a shorter round adds few packets.
+
+### Takeovers
+
+In that run, each takeover cost 2 s with a p99 of 200 to 400 ms, and about half of them started a collapse of 6 to 10 s. Of 208 transfers for health, only about one in eight left a machine that was losing 0.4 cores or more to its host.
+The others left a node whose own backlog had raised its delays. Nine servers with a profiler then showed the first second of a successor:
+
+| Finding | Change |
+|---|---|
+| The compilers took 130 to 190% of a core after about 100 deoptimizations, and left each loop 50 to 55% | A longer warm-up, and no uncommon traps: see `warm-up.md` |
+| Both loops stayed on one thread for 60 to 100 ms | They separate when one wins an election |
+| 11% of a core answered requests for the cluster map. Each session tested the slow leader with one per shard, and each computed a replica's whole status | The test has a short reply. A session searches for a map after 3 s instead of 400 ms while other leaders reply |
+| The successor looked unhealthy, and passed its shards to the next cold node | Its health is not judged for 3 s |
+
+Putting the minimum term before health, and raising it to 3 s, was tried first. A group then stayed divided for that long after it had left a stalling host, which `GatheredLeadersTest` refuses.
+Subtracting the probe's time in the run queue would separate a node's own load from its host's, and was not needed.
+
+`b6545212` has these changes apart from the warm-up, the chosen intervals, deferred reads at this latency, and paced flushes. Two thirds of its nodes also had fewer compiler threads. The floor was 23 and 34 ms.
+
+| Period | Commit p50 / p99 of its 2 s windows, ms | End-to-end p99, ms | Failures |
+|---|---|---|---|
+| 94 s without a fault | 18 to 21 / 35 to 64, once 111 | 86 to 196, twice about 800 | 0.01% |
+| A leader is killed, twice | 23 / at most 89 | At most 315 | As before |
+| A leader is paused | 25 / 192 | 881 | As before |
+| Two nodes of one group are down, by a mistake of the script | | The timeout | **Up to 98%,** although only 22% touch that group |
+| A zone is down for 30 s | 41 to 78 / 120 to 850 | 1,000 to 5,100 | **2 to 4%,** after 15% in the first 8 s |
+
+Without a fault, 80% of the sampled commits above 45 ms came from one of the ten sampled client machines. With a zone down, four leaders had most of the commits above 100 ms, and waited for their only follower.
