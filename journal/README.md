@@ -94,6 +94,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [The garbage collector of nodes](garbage-collector.md)
 - [Compilation at startup and after a failover](warm-up.md)
 - [The cost of the fixes after `54dd0cf3`](cost-of-correctness-fixes.md)
+- [What release 0.2.0 fixed and changed](release-0.2.0.md)
 
 ## Operations
 
