@@ -94,7 +94,8 @@ One node led 10 shards at 5,000/s and was killed. Its two successors had 3 cores
 | 14 s, without tier 2 | Default | 105 | 2.5 s | 250, 94, at most 35 |
 | **14 s, without tier 2** | **None** | 6 | 1.5 s | 218, 25, 24 |
 
-So the server now has both, although the first table of this file rejects the second for its CPU time, and each restart takes about 5 s longer.
+So the warm-up now lasts 6 s, and each restart takes about 5 s longer. Code without traps is slower: in one run at 8,000/s, the loops of such a node used 190 and 197 µs per commit in the two halves,
+and those of its peer 170 and 180. A server therefore compiles without traps only on at most 8 cores. On more, the compilers are assumed to find idle ones; a takeover there was not measured.
 
 `-XX:CompilerThreadPriority` does nothing without `-XX:ThreadPriorityPolicy=1`, which prints a warning for other users than root. A nice value would also slow the warm-up, and
 [did not protect waking threads](latency-spikes.md#cpu-only-sched_idle-helps).
