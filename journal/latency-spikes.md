@@ -50,5 +50,9 @@ Slicing a batch was not built. RocksDB may flush between any two writes, so a sl
 Flushes wrote at full speed. They now share the rate limiter of the compactions, and add three times the recent write rate to it, so a flush takes at most a third of the
 time to the next one. A flush that an install or a deletion waits for is not limited, and neither is one with a second full memtable behind it.
 
+Its first version lifted the limit to 16 GiB/s. The limiter keeps the unused tokens of one period, so the next compaction could start with a burst of 160 MB. That is the likely reason why one outran the check of the free space in a test.
+
+The databases of a node compact their rows at 8 to 12 tables. With 8 for all, the first compactions of all 15 loops ran in the same minute.
+
 Flushing half as often made the log release 8 segments at once, of which it kept 6. The others were deleted, discarded and filled with zeros again: a median of
 32 MB/s of discards on one machine, and 0.1 once it keeps 14.

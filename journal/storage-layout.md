@@ -161,6 +161,45 @@ on latency has not been isolated. Caches on followers would triple the memory.
   as fast as it could: in a bulk load, and with 33 KB values. RocksDB then logged a write rate of 13 to 16 MiB/s, because three
   memtables awaited their flush. That is 2 s for a full batch, and a possible cause. The delayed rate now starts at 512 MiB/s.
 
+## Fewer passes through RocksDB
+
+The design profile charged RocksDB's writes with 51 of 244 µs per commit, and proposed a tier in memory for hot and short-lived rows, for an estimated 30 to 35 µs.
+
+A throwaway driver ran one loop's store with 3 replicas, 800,000 keys and 12,800 reservations per virtual second, which is a fifth of a node at 64,000/s. Time and the pacing of compactions ran
+four to five times as fast. Figures are per commit on three replicas, over 300 virtual seconds. The rows of each table ran side by side, once, on a busy machine.
+
+| Shipments of 256 bytes | Writer, µs | Flush | Compaction | Sum | Bytes written |
+|---|---:|---:|---:|---:|---:|
+| Before | 28.5 | 13.3 | 29.0 | 71.0 | 6,301 |
+| A reused `WriteBatch` | 22.6 | 13.3 | 27.8 | 63.9 | 6,032 |
+| Also a flush per 224 MiB of log instead of 112, row memtables of 128 MiB, and arena blocks of 256 KiB | 24.1 | 12.3 | 15.9 | 52.5 | 4,268 |
+| The same with the former arena blocks, and batches of 64 MiB instead of 32 | 21.3 | 11.9 | 15.8 | 49.2 | 4,272 |
+
+| Shipments of 70 bytes | Writer, µs | Flush | Compaction | Sum | Bytes written |
+|---|---:|---:|---:|---:|---:|
+| The last row above | 21.1 | 10.6 | 15.8 | 47.8 | 3,860 |
+| Arena blocks of 256 KiB, and a compaction at 12 tables instead of 8 | 18.5 | 9.5 | 12.9 | 41.2 | 3,497 |
+| Instead no retention: each deletion follows its batch at once | 21.8 | 8.2 | 9.8 | 40.1 | 2,691 |
+
+Arena blocks of 1 MiB were mapped anew each time. The smaller ones removed seven of eight page faults. Two nodes with them and a bound of 2,048 MiB ended a run with 1,651 and 1,698 MiB resident, and their peer with 1,640.
+
+### The tier in memory was not built
+
+**Wrong guess: hot rows pass through RocksDB again and again.** The write buffers already reduce 4.5 rows per commit to about 1.5 entries. By calculation from the workload, 0.13 of those are hot keys,
+0.5 are shipments, and 0.86 are cold keys, which any design has to write.
+
+The tier would hold each encoded batch until `gc_version` has passed it, and then write only the heads, with their deletions in the same batch. It would drop released shipments, the queue and the history.
+The last row approximates that, and gains 8 µs. Without the entries of released shipments and the queue, the estimate is 15 µs, or a tenth of a commit. At 64,000/s it would cost each node
+about 1.3 GB of heap, 6 GB of log, and the replay of 50 s at a restart. Each scan would still force the write. A rarer compaction gained almost as much as the last row.
+
+Other options that were not built:
+
+| Option | Why not |
+|---|---|
+| A compaction filter instead of deletions, through the C API that the JNI library exports | An upcall per entry, and a tombstone must outlive the older rows of all levels |
+| Ingesting each batch as a table | The Java binding cannot ingest into several column families atomically |
+| A cheaper file checksum | An unnamed loop, probably CRC-32C without the hardware instruction, takes about 3 µs. The scrub and the correction of bits rely on that checksum |
+
 ## Open costs
 
 - With compaction, the three replicas need about 45 to 55 µs per reservation on their loops and threads, by the driver; the limit is 14.

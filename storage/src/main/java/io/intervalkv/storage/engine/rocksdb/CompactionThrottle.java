@@ -18,7 +18,7 @@ import org.rocksdb.SstFileManager;
  */
 final class CompactionThrottle implements AutoCloseable {
   static final long MIN_BYTES_PER_SECOND = 12L << 20;
-  static final long UNLIMITED_BYTES_PER_SECOND = 16L << 30;
+  private static final long UNLIMITED_BYTES_PER_SECOND = 16L << 30;
 
   /** A compaction writes about as much as it reads. */
   private static final int IO_BYTES_PER_READ_BYTE = 2;

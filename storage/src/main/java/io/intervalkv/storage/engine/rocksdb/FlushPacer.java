@@ -8,6 +8,12 @@ import java.util.concurrent.TimeUnit;
  * Thread-safe.
  */
 final class FlushPacer {
+  /**
+   * Exceeds the speed of a flush. The limiter keeps the unused tokens of one period when its rate
+   * falls, so a higher value would let the next compaction start with a burst.
+   */
+  static final long URGENT_BYTES_PER_SECOND = 1L << 30;
+
   /** A flush then ends before the next memtable is a third full. */
   private static final int WRITE_RATE_FACTOR = 3;
 
@@ -27,7 +33,7 @@ final class FlushPacer {
     writtenBytesPerSecond += sizeBytes / AVERAGING_SECONDS;
   }
 
-  /** No limit applies while the sum of all {@code addedCount}s is positive. */
+  /** Flushes run at full speed while the sum of all {@code addedCount}s is positive. */
   synchronized void addUrgentFlushes(int addedCount) {
     urgentFlushCount += addedCount;
   }
@@ -41,7 +47,7 @@ final class FlushPacer {
     updateAverage(nowNanos);
     // A further full memtable would stall the writes.
     if (urgentFlushCount > 0 || memtableCount > 1) {
-      return CompactionThrottle.UNLIMITED_BYTES_PER_SECOND;
+      return URGENT_BYTES_PER_SECOND;
     }
     return memtableCount * WRITE_RATE_FACTOR * (long) writtenBytesPerSecond;
   }

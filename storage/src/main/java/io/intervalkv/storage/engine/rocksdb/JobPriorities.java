@@ -91,17 +91,21 @@ final class JobPriorities implements AutoCloseable {
     }
     if (!detector.hasSpareCpu()) {
       // Each check repeats this, because a job that has just started may lower its priority later.
-      jobsByThreadId.forEach(
-          (threadId, job) -> {
-            if (job.isIdle) {
-              LinuxThreads.setIdlePolicy(threadId, false);
-            }
-          });
+      restorePriorities();
     }
     isSampleScheduled.set(false);
     if (!jobsByThreadId.isEmpty()) {
       scheduleSample();
     }
+  }
+
+  private void restorePriorities() {
+    jobsByThreadId.forEach(
+        (threadId, job) -> {
+          if (job.isIdle) {
+            LinuxThreads.setIdlePolicy(threadId, false);
+          }
+        });
   }
 
   private void sampleJobs() throws IOException {
@@ -124,5 +128,7 @@ final class JobPriorities implements AutoCloseable {
   @Override
   public void close() {
     watchdog.shutdownNow();
+    // The threads of RocksDB outlive its databases, and a cancelled job may not report its end.
+    restorePriorities();
   }
 }

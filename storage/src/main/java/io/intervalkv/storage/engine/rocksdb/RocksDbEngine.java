@@ -344,7 +344,9 @@ public final class RocksDbEngine implements StorageEngine {
     isReclamationUrgent = isUrgent;
     try {
       updateCompactionRate();
-      setOptions(getColumnFamily(KeySpace.ROWS), resources.createRowCompactionOptions(isUrgent));
+      ColumnFamilyHandle family = getColumnFamily(KeySpace.ROWS);
+      int tableCount = getTriggerTableCount(columnFamilies.indexOf(family));
+      setOptions(family, resources.createRowCompactionOptions(isUrgent, tableCount));
     } catch (RocksDBException exception) {
       throw translateException("change of options", exception);
     }
@@ -373,6 +375,11 @@ public final class RocksDbEngine implements StorageEngine {
     }
   }
 
+  /** Returns the count of level-0 tables that starts a compaction, unless that is urgent. */
+  private int getTriggerTableCount(int familyIndex) {
+    return descriptors.get(familyIndex).getOptions().level0FileNumCompactionTrigger();
+  }
+
   private synchronized Backlog updateCompactionRate() throws RocksDBException {
     long backlogBytes = 0;
     long excessTableCount = 0;
@@ -381,8 +388,7 @@ public final class RocksDbEngine implements StorageEngine {
       ColumnFamilyHandle family = columnFamilies.get(index);
       backlogBytes += database.getLongProperty(family, "rocksdb.estimate-pending-compaction-bytes");
       long tableCount = Long.parseLong(database.getProperty(family, "rocksdb.num-files-at-level0"));
-      int triggerCount = descriptors.get(index).getOptions().level0FileNumCompactionTrigger();
-      excessTableCount = Math.max(excessTableCount, tableCount - triggerCount);
+      excessTableCount = Math.max(excessTableCount, tableCount - getTriggerTableCount(index));
       memtableCount =
           Math.max(
               memtableCount, database.getLongProperty(family, "rocksdb.num-immutable-mem-table"));

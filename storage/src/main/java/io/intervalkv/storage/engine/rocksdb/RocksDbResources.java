@@ -2,6 +2,7 @@ package io.intervalkv.storage.engine.rocksdb;
 
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
@@ -54,7 +55,13 @@ public final class RocksDbResources implements AutoCloseable {
   /** The size of the base level, which each compaction of level 0 rewrites, in memtables. */
   private static final int BASE_LEVEL_MEMTABLE_COUNT = 16;
 
-  private static final int ROW_COMPACTION_TABLE_COUNT = 8;
+  /** The databases of a process take these in turn, so that equal loads do not compact together. */
+  private static final List<Integer> ROW_COMPACTION_TABLE_COUNTS = List.of(8, 11, 9, 12, 10);
+
+  private static final int LARGE_ROW_COMPACTION_TABLE_COUNT = 8;
+
+  /** Is below the size for which {@code malloc} maps new pages, each of which costs a fault. */
+  private static final long ROW_ARENA_BLOCK_BYTES = 256 << 10;
 
   /** For the key spaces that are seldom read. */
   private static final int OTHER_COMPACTION_TABLE_COUNT = 16;
@@ -176,6 +183,12 @@ public final class RocksDbResources implements AutoCloseable {
         .setKeepLogFileNum(INFO_LOG_COUNT);
   }
 
+  /** Returns the count of level-0 tables at which the next database compacts its rows. */
+  private int selectRowCompactionTableCount() {
+    return ROW_COMPACTION_TABLE_COUNTS.get(
+        databaseCount.get() % ROW_COMPACTION_TABLE_COUNTS.size());
+  }
+
   ColumnFamilyOptions createColumnFamilyOptions(KeySpace keySpace) {
     BlockBasedTableConfig tableConfig =
         new BlockBasedTableConfig()
@@ -197,10 +210,7 @@ public final class RocksDbResources implements AutoCloseable {
             // the
             // new tables of one shard again and again, while those of the others accumulate.
             .setCompactionPriority(CompactionPriority.OldestSmallestSeqFirst)
-            .setLevel0FileNumCompactionTrigger(
-                keySpace == KeySpace.ROWS || keySpace == KeySpace.LARGE_ROWS
-                    ? ROW_COMPACTION_TABLE_COUNT
-                    : OTHER_COMPACTION_TABLE_COUNT)
+            .setLevel0FileNumCompactionTrigger(OTHER_COMPACTION_TABLE_COUNT)
             .setSoftPendingCompactionBytesLimit(STOP_BACKLOG_BYTES)
             .setHardPendingCompactionBytesLimit(STOP_BACKLOG_BYTES)
             .setLevel0SlowdownWritesTrigger(STOP_TABLE_COUNT)
@@ -212,10 +222,13 @@ public final class RocksDbResources implements AutoCloseable {
       tableConfig.setFilterPolicy(bloomFilter).setWholeKeyFiltering(false);
       options
           .setWriteBufferSize(rowMemtableBytes)
+          .setArenaBlockSize(ROW_ARENA_BLOCK_BYTES)
+          .setLevel0FileNumCompactionTrigger(selectRowCompactionTableCount())
           .useFixedLengthPrefixExtractor(StorageEngine.ROW_PREFIX_BYTES)
           .setMemtablePrefixBloomSizeRatio(0.02);
     } else if (keySpace == KeySpace.LARGE_ROWS) {
       options
+          .setLevel0FileNumCompactionTrigger(LARGE_ROW_COMPACTION_TABLE_COUNT)
           .setEnableBlobFiles(true)
           .setEnableBlobGarbageCollection(true)
           // BlobCollector raises it for each of its steps.
@@ -225,9 +238,9 @@ public final class RocksDbResources implements AutoCloseable {
   }
 
   /** If {@code isUrgent}, writes wait for the compactions that remove superseded rows. */
-  MutableColumnFamilyOptions createRowCompactionOptions(boolean isUrgent) {
+  MutableColumnFamilyOptions createRowCompactionOptions(boolean isUrgent, int usualTableCount) {
     return MutableColumnFamilyOptions.builder()
-        .setLevel0FileNumCompactionTrigger(isUrgent ? 1 : ROW_COMPACTION_TABLE_COUNT)
+        .setLevel0FileNumCompactionTrigger(isUrgent ? 1 : usualTableCount)
         .setLevel0StopWritesTrigger(isUrgent ? 3 : STOP_TABLE_COUNT)
         .setMaxBytesForLevelBase(isUrgent ? baseLevelBytes / 2 : baseLevelBytes)
         .build();

@@ -1,6 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
-import static io.intervalkv.storage.engine.rocksdb.CompactionThrottle.UNLIMITED_BYTES_PER_SECOND;
+import static io.intervalkv.storage.engine.rocksdb.FlushPacer.URGENT_BYTES_PER_SECOND;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +27,7 @@ class FlushPacerTest {
 
   @Test
   void liftsTheLimitBeforeWritesStall() {
-    assertThat(pacer.computeBytesPerSecond(2, 0)).isEqualTo(UNLIMITED_BYTES_PER_SECOND);
+    assertThat(pacer.computeBytesPerSecond(2, 0)).isEqualTo(URGENT_BYTES_PER_SECOND);
   }
 
   @Test
@@ -35,7 +35,7 @@ class FlushPacerTest {
     pacer.addUrgentFlushes(1);
     pacer.addUrgentFlushes(1);
     pacer.addUrgentFlushes(-1);
-    assertThat(pacer.computeBytesPerSecond(0, 0)).isEqualTo(UNLIMITED_BYTES_PER_SECOND);
+    assertThat(pacer.computeBytesPerSecond(0, 0)).isEqualTo(URGENT_BYTES_PER_SECOND);
 
     pacer.addUrgentFlushes(-1);
     assertThat(pacer.computeBytesPerSecond(0, 0)).isZero();
