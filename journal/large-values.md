@@ -177,6 +177,19 @@ Flushes are atomic, so large values cause tiny level-0 tables of rows, and every
 
 With 1,000 reservations/s beside 16 MB/s of updates of 1 MiB values, one run of 60 s compacted 3.7 times its 55 MB of flushed rows.
 
+## The density of 2 TB on small machines
+
+One run each, on one shared machine.
+
+A single node with the defaults of one core and 4 GiB, though free to use other cores, held 14 shards and 14.0 GB without replication. The load took 268 s and 219 s of CPU, and left 14.9 GB.
+Its resident memory peaked at 1,617 MiB. After SIGKILL it was healthy in 14 s, and `--verify-all` read 427,005 documents in 73 s. The page cache was not limited.
+
+Six nodes with 2 reserved cores, `--memory-mib 2048` and 2.5 GB each served 2,000 reservations/s beside 500 documents/s, on one disk that other programs used too. The blob
+files were evicted from the page cache every 2 s. In 140 s, a backup ran for 30 s, and then one node was erased, and rebuilt in about 45 s. No request failed. The
+commit p99 was 44 ms and the end-to-end p99 86 ms, but 72 and 152 ms in the worst 10 s. Before the backup, the commit p99 of most seconds was 9 to 30 ms.
+
+Each of those nodes used 5.4 GB. At 2.5 GB and 12 MB/s of updates, the logs, the superseded versions and the deletions that no compaction has met weigh as much as the data.
+
 ## Left
 
 - Values are still copied on the event loop: out of the frame, out of the fragments, into the row buffer, and into each

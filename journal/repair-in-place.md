@@ -86,6 +86,8 @@ Single runs of three processes on a shared, saturated machine, so only the bytes
 | A node misses updates of a 1 GB shard, and the log is retained | 393 MB | 433 MB | 1.10 |
 | The same after the log was released | 393 MB | 446 MB | 1.14 |
 | The receiver of a copy pauses for 7 s at 70%, and restarts | 492 MB | 505 MB | 1.03 |
+| A node is down for 4 minutes of updates of 1.5 GB, so the log is released. Some documents are updated twice | 472 MB | 436 MB | 0.92 |
+| The receiver of a copy is killed at 25% and 75%, and paused for 7 s at 50% | 1,475 MB | 1,570 MB | 1.06 |
 
 ## Pacing
 
