@@ -54,3 +54,11 @@ A second reader, who wrote none of these changes, compared them with `678d0f45`.
 `ClusterClockTest.returnsToTheReferenceAfterItsRawClockHasRunFast` required a lower bound to fall, which was unsafe. Its successor requires the node to stay unsynchronized until the reference has passed that bound.
 
 `HealthReportTest.countsNoLeaderWithHungDisk` looked for the leader at a fixed time, which can fall into a transfer that then times out. It now waits until a leader serves, with unchanged assertions.
+
+A third reader checked those two, and one fixture:
+
+| Test | Verdict | Evidence or correction |
+|---|---|---|
+| The successor in `ClusterClockTest` | As strict for the new contract, but incomplete; extended | It needs one more sample without synchronization, and the same bounds afterwards. Nothing required that the lower bound stays, which was the reason for the change. An assertion now does |
+| `HealthReportTest.countsNoLeaderWithHungDisk` | Weaker, and restored | The wait let the report come up to 60 s later, and let the leader not serve for that long. The report is now also checked at the original 10 s, and the wait must end within 5 s |
+| The fixture of `HistoryCheckerTest` | As strict | Its new `Fault` event is read only by the count of faults and by the limit on exemptions, which `RealTimeOrderTest` covers. But each kill of the gateway is such an event without a `Repair`, so with `--connect` that limit ends at the first kill |

@@ -49,8 +49,12 @@ class HealthReportTest {
     SimulatedNode leader = cluster.findLeader(1).orElseThrow();
     leader.getMachine().setDiskLatencyNanos(HUNG_DISK_LATENCY.toNanos());
     cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    assertThat(loadStatus().getShardHealth().get(1).getToleratedFailureCount()).isZero();
     // The leader does not serve during its attempts to transfer the shard, which time out.
+    long waitStartNanos = cluster.getScheduler().getNowNanos();
     cluster.waitUntil("a serving leader", () -> cluster.findLeader(1).isPresent());
+    assertThat(Duration.ofNanos(cluster.getScheduler().getNowNanos() - waitStartNanos))
+        .isLessThan(Duration.ofSeconds(5));
 
     assertThat(cluster.findLeader(1)).contains(leader);
     assertThat(loadStatus().getShardHealth().get(1).getToleratedFailureCount()).isZero();

@@ -96,6 +96,7 @@ class ClusterClockTest {
     exchangeSample(100, 100);
     exchangeSample(100, 100);
     assertThat(clock.getLatestMicros()).isZero();
+    assertThat(clock.getEarliestMicros()).isGreaterThan(getTrueMicros() + 490_000);
 
     stepMicros = 500_000;
     exchangeSample(100, 100);
