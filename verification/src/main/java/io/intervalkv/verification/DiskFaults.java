@@ -169,7 +169,7 @@ final class DiskFaults {
     node.start();
   }
 
-  private void pauseAndCopyFiles(NodeProcess node, Path target) {
+  void pauseAndCopyFiles(NodeProcess node, Path target) {
     pauseBetweenSystemCalls(List.of(node));
     DataFiles.copyInPlace(node.getDataDirectory(), target);
   }
@@ -180,7 +180,7 @@ final class DiskFaults {
     Threads.sleepRandomMillis(random, 300, 500);
   }
 
-  private static Path getSavedDirectory(NodeProcess node) {
+  static Path getSavedDirectory(NodeProcess node) {
     return node.getDataDirectory().resolveSibling("saved");
   }
 }

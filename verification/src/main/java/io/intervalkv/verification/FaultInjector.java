@@ -56,7 +56,10 @@ final class FaultInjector {
     ABSENT_VOLUMES_OF_MAJORITY,
     REPLACED_NODE_RESUMES,
     CLONED_NODE_RESUMES,
-    DAMAGED_STATES_OF_MAJORITY
+    DAMAGED_STATES_OF_MAJORITY,
+    RESTARTS_BESIDE_LOST_ZONE,
+    ROLLBACK_BESIDE_LOST_ZONE,
+    CLONE_BESIDE_LOST_ZONE
   }
 
   private final InstrumentedCluster cluster;
@@ -66,6 +69,7 @@ final class FaultInjector {
   private final Consumer<String> progress;
   private final ClusterOperator operator;
   private final DiskFaults diskFaults;
+  private final ZoneOutageFaults zoneFaults;
   private final NodeReplacer replacer;
   private final List<FaultKind> remainingKinds = new ArrayList<>();
   private int faultCount;
@@ -83,6 +87,7 @@ final class FaultInjector {
     this.progress = progress;
     this.operator = new ClusterOperator(cluster, load);
     this.diskFaults = new DiskFaults(cluster, operator, random);
+    this.zoneFaults = new ZoneOutageFaults(cluster, operator, diskFaults, random, progress);
     this.replacer = new NodeReplacer(cluster, operator, random, this::recordFault);
   }
 
@@ -143,6 +148,9 @@ final class FaultInjector {
       }
       return;
     }
+    if (kind == FaultKind.CLONE_BESIDE_LOST_ZONE && !findZones(map, replicas).hasArbiter()) {
+      return;
+    }
     recordFault(
         kind + " with node order " + replicas.stream().map(NodeProcess::getNumber).toList());
     switch (kind) {
@@ -194,6 +202,9 @@ final class FaultInjector {
           diskFaults.resumeReplacedNode(
               node, replicas.get(1), replicas.get(2), kind == FaultKind.CLONED_NODE_RESUMES);
       case DAMAGED_STATES_OF_MAJORITY -> diskFaults.damageStates(majority);
+      case RESTARTS_BESIDE_LOST_ZONE -> zoneFaults.restartSurvivor(findZones(map, replicas));
+      case ROLLBACK_BESIDE_LOST_ZONE -> zoneFaults.rollBackSurvivor(findZones(map, replicas));
+      case CLONE_BESIDE_LOST_ZONE -> zoneFaults.cloneSurvivor(findZones(map, replicas));
     }
     finishFault();
   }
@@ -242,6 +253,23 @@ final class FaultInjector {
         nodes,
         node -> blocker.accept(node.getNumber()),
         _ -> cluster.getNetwork().healLinks());
+  }
+
+  private ZoneOutageFaults.Zones findZones(ClusterMap map, List<NodeProcess> replicas) {
+    List<List<NodeProcess>> zones = replicas.stream().map(node -> listZone(map, node)).toList();
+    return new ZoneOutageFaults.Zones(
+        replicas.getFirst(),
+        zones.getFirst().size() > 1,
+        zones.get(1),
+        zones.get(2));
+  }
+
+  private List<NodeProcess> listZone(ClusterMap map, NodeProcess member) {
+    String zone = map.findNode(member.getAddress()).orElseThrow().zone();
+    return map.getNodes().stream()
+        .filter(node -> node.zone().equals(zone))
+        .map(node -> cluster.getNode(node.address()))
+        .toList();
   }
 
   private List<NodeProcess> listReplicas(ClusterMap map, ShardInfo shard) {
