@@ -65,7 +65,7 @@ final class Election {
   }
 
   boolean isWonByMajority() {
-    return context.quorumRules.hasMajority(supporters, context.quorumRules::isTrusted);
+    return context.quorumRules.hasMajority(supporters);
   }
 
   /** Returns the credentials of the granted votes, by member id. */

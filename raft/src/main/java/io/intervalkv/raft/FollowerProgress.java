@@ -15,7 +15,10 @@ final class FollowerProgress {
 
   private final ReplicaContext context;
 
-  /** The acknowledged index that counts toward a commit. Only a trusted process raises it. */
+  /**
+   * The acknowledged index that counts toward any commit. Only a trusted process without a witness
+   * raises it.
+   */
   private long quorumIndex;
 
   /** The index of the member's latest admission after the first entry of the term, or 0. */
@@ -34,6 +37,9 @@ final class FollowerProgress {
   private @Nullable Credential credential;
   private long reportedIndex;
 
+  /** The highest index that was acknowledged with {@link #credential}. */
+  private long credentialIndex;
+
   FollowerProgress(ReplicaContext context, int memberId, long previousIndex) {
     this.context = context;
     this.memberId = memberId;
@@ -48,6 +54,16 @@ final class FollowerProgress {
 
   @Nullable Credential getCredential() {
     return credential;
+  }
+
+  /** Returns the latest credential if it has acknowledged {@code index}. */
+  @Nullable Credential findHolder(long index) {
+    return credentialIndex >= index && !isBlockedBySpace() ? credential : null;
+  }
+
+  /** Is like {@link #getQuorumIndex}, but includes what counts only beside another member. */
+  long getAcknowledgedIndex() {
+    return Math.max(quorumIndex, credentialIndex);
   }
 
   long getReportedIndex() {
@@ -66,14 +82,18 @@ final class FollowerProgress {
   }
 
   void recordResponse(Credential senderCredential, long matchIndex) {
-    // The vote floor of one process does not bind another.
-    isVoteFloorRaised = isVoteFloorRaised && senderCredential.equals(credential);
+    if (!senderCredential.equals(credential)) {
+      // The vote floor of one process does not bind another.
+      isVoteFloorRaised = false;
+      credentialIndex = 0;
+    }
+    credentialIndex = Math.max(credentialIndex, matchIndex);
     credential = senderCredential;
     reportedIndex = matchIndex;
     lastResponseNanos = context.clockNanos;
     boolean isTrusted = context.quorumRules.isTrusted(memberId, senderCredential);
     isRecovering = !isTrusted || senderCredential instanceof Credential.Recovering;
-    if (isTrusted) {
+    if (isTrusted && senderCredential.witnessId() == 0) {
       restartQuorumTimeout();
       quorumIndex = Math.max(quorumIndex, matchIndex);
     }
@@ -107,6 +127,11 @@ final class FollowerProgress {
 
   boolean isResponsive() {
     return isWithinTimeout(lastResponseNanos);
+  }
+
+  /** Returns whether the latest response counts toward a majority without any other member. */
+  boolean isCountedAlone() {
+    return !isRecovering && credential != null && credential.witnessId() == 0;
   }
 
   boolean isInActiveQuorum() {

@@ -8,6 +8,7 @@ import io.intervalkv.raft.RaftMessage.TimeoutNow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,9 @@ final class Leader {
   private final List<FollowerProgress> followers = new ArrayList<>();
   private final long termStartIndex;
   private final long electionNanos;
+  private final Map<Integer, Credential> supporters;
   private final IntPredicate activityCheck = this::isActive;
+  private final IntFunction<@Nullable Credential> responsiveProcesses = this::findResponsiveProcess;
   private boolean isVoter;
 
   /** Whether the election needed all voters, and the term's first entry is uncommitted. */
@@ -48,11 +51,12 @@ final class Leader {
     this.context = context;
     this.log = context.log;
     electionNanos = context.clockNanos;
+    supporters = election.getSupporters();
     inheritedPosition = log.getLastPosition();
     updateFollowers();
     isUnanimityRequired = !election.isWonByMajority();
     Membership membership = log.getMembership();
-    for (Map.Entry<Integer, Credential> supporter : election.getSupporters().entrySet()) {
+    for (Map.Entry<Integer, Credential> supporter : supporters.entrySet()) {
       membership = membership.admitProcess(supporter.getKey(), supporter.getValue());
     }
     termStartIndex =
@@ -218,10 +222,24 @@ final class Leader {
 
   private boolean isActive(int voterId) {
     FollowerProgress follower = findFollower(voterId);
-    return follower == null
-        ? voterId == context.memberId
-            && (context.isTrusted() || log.getCommitIndex() >= termStartIndex)
-        : follower.isInActiveQuorum();
+    if (follower != null || voterId != context.memberId) {
+      return follower != null && follower.isInActiveQuorum();
+    }
+    // A recovering leader is about to be admitted once the first entry of its term is committed.
+    return context.quorumRules.isCounted(voterId, responsiveProcesses)
+        || (!context.isTrusted() && log.getCommitIndex() >= termStartIndex);
+  }
+
+  /** A follower that has not responded yet is represented by its vote. */
+  private @Nullable Credential findResponsiveProcess(int memberId) {
+    FollowerProgress follower = findFollower(memberId);
+    if (follower == null) {
+      return memberId == context.memberId ? context.admission.getCredential() : null;
+    }
+    if (!follower.isResponsive()) {
+      return null;
+    }
+    return follower.getCredential() == null ? supporters.get(memberId) : follower.getCredential();
   }
 
   void sendHeartbeats() {
@@ -250,7 +268,7 @@ final class Leader {
         && !isTimeoutNowSent
         && (isTargetConfirmed
             ? isLogAboutToArrive(transferTarget)
-            : transferTarget.getQuorumIndex() == log.getLastIndex())) {
+            : transferTarget.getAcknowledgedIndex() == log.getLastIndex())) {
       isTimeoutNowSent = true;
       context.host.sendMessage(transferTarget.memberId, new TimeoutNow(context.getTerm()));
     }
@@ -345,6 +363,10 @@ final class Leader {
       admitProcess(follower, credential);
     }
     follower.recordResponse(credential, matchIndex);
+    if (!follower.isCountedAlone()
+        && context.quorumRules.isCounted(senderId, responsiveProcesses)) {
+      follower.restartQuorumTimeout();
+    }
     follower.stream.recordMatch(matchIndex);
     context.flushScheduler.run();
     return follower;
@@ -410,7 +432,7 @@ final class Leader {
     }
     commitIfReplicated(log.getDurableIndex());
     for (int i = 0; i < followers.size(); i++) {
-      commitIfReplicated(followers.get(i).getQuorumIndex());
+      commitIfReplicated(followers.get(i).getAcknowledgedIndex());
     }
   }
 
@@ -419,12 +441,42 @@ final class Leader {
     if (index <= log.getCommitIndex() || index < termStartIndex) {
       return;
     }
+    boolean isCountedAlone =
+        context.isTrusted() && context.admission.getCredential().witnessId() == 0;
     if (hasQuorumAt(
         index,
-        context.isTrusted() ? log.getDurableIndex() : 0,
-        follower -> follower.isBlockedBySpace() ? 0 : follower.getQuorumIndex())) {
+        isCountedAlone ? log.getDurableIndex() : findCountedIndex(context.memberId, index),
+        follower -> findCountedIndex(follower, index))) {
       log.advanceCommitIndex(index);
     }
+  }
+
+  private long findCountedIndex(FollowerProgress follower, long index) {
+    if (follower.isBlockedBySpace()) {
+      return 0;
+    }
+    return follower.isCountedAlone()
+        ? follower.getQuorumIndex()
+        : Math.max(follower.getQuorumIndex(), findCountedIndex(follower.memberId, index));
+  }
+
+  /**
+   * Returns {@code index} if the member counts among the holders of that entry, and otherwise 0.
+   */
+  private long findCountedIndex(int memberId, long index) {
+    return context.quorumRules.isCounted(memberId, holderId -> findHolder(holderId, index))
+        ? index
+        : 0;
+  }
+
+  private @Nullable Credential findHolder(int memberId, long index) {
+    FollowerProgress follower = findFollower(memberId);
+    if (follower != null) {
+      return follower.findHolder(index);
+    }
+    return memberId == context.memberId && log.getDurableIndex() >= index
+        ? context.admission.getCredential()
+        : null;
   }
 
   /** Returns whether a quorum of the voters has reached {@code index}. */

@@ -49,7 +49,8 @@ final class LocalAdmission {
 
   void describeDisk(long diskId, boolean mayBeCurrent) {
     recovering =
-        new Credential.Recovering(getToken(), diskId, mayBeCurrent, recovering.predecessors());
+        new Credential.Recovering(
+            getToken(), diskId, mayBeCurrent, recovering.predecessors(), recovering.witnessId());
   }
 
   void confirmDisk(Collection<Long> reportedIncarnations) {
@@ -59,7 +60,44 @@ final class LocalAdmission {
         .forEach(membership -> predecessors.add(membership.getIncarnation(memberId)));
     recovering =
         new Credential.Recovering(
-            getToken(), recovering.diskId(), recovering.mayBeCurrent(), List.copyOf(predecessors));
+            getToken(),
+            recovering.diskId(),
+            recovering.mayBeCurrent(),
+            List.copyOf(predecessors),
+            recovering.witnessId());
+  }
+
+  void setWitness(int witnessId) {
+    recovering =
+        new Credential.Recovering(
+            getToken(),
+            recovering.diskId(),
+            recovering.mayBeCurrent(),
+            recovering.predecessors(),
+            witnessId);
+    if (admitted != null) {
+      admitted =
+          new Credential.Admitted(admitted.incarnation(), witnessId, admitted.fencedIncarnations());
+    }
+  }
+
+  void setFencedIncarnations(List<Long> incarnations) {
+    if (admitted != null) {
+      admitted =
+          new Credential.Admitted(admitted.incarnation(), admitted.witnessId(), incarnations);
+    }
+  }
+
+  void renounceAdmission(long newToken) {
+    admitted = null;
+    recovering =
+        new Credential.Recovering(
+            newToken,
+            recovering.diskId(),
+            recovering.mayBeCurrent(),
+            List.of(),
+            recovering.witnessId());
+    history.recordStart(newToken);
   }
 
   /** See {@link RaftReplica#isReplacedBy}. */

@@ -268,6 +268,51 @@ public final class RaftReplica {
   }
 
   /**
+   * Lets this process count toward a majority only beside {@code witnessId}, or without that
+   * condition for 0. The next admission also ends it. See {@link QuorumRules}.
+   *
+   * @return a log that is not behind this position covers all earlier votes and acknowledgements
+   */
+  public LogPosition setWitness(int witnessId) {
+    context.admission.setWitness(witnessId);
+    scheduleFlush();
+    return new LogPosition(log.getLastIndex(), context.getTerm());
+  }
+
+  /**
+   * Lets the successors of {@code incarnations} count beside this admitted process. The caller
+   * asserts that each of those has this member as its witness and will keep it, and that this log
+   * has reached the position of that {@link #setWitness} during the present admission.
+   */
+  public void setFencedIncarnations(List<Long> incarnations) {
+    context.admission.setFencedIncarnations(incarnations);
+    scheduleFlush();
+  }
+
+  /**
+   * Returns to recovery mode like a new process, which keeps its witness.
+   *
+   * @param newToken random
+   */
+  public void renounceAdmission(long newToken) {
+    roles.abandonRole();
+    context.admission.renounceAdmission(newToken);
+    scheduleFlush();
+  }
+
+  /** Returns the incarnation of this process, or {@link Admission#NO_INCARNATION} if recovering. */
+  public long getIncarnation() {
+    return context.admission.getCredential() instanceof Credential.Admitted admitted
+        ? admitted.incarnation()
+        : Admission.NO_INCARNATION;
+  }
+
+  /** Returns the argument of {@link #setWitness} that is in effect. */
+  public int getWitnessId() {
+    return context.admission.getCredential().witnessId();
+  }
+
+  /**
    * Returns whether another disk has a committed admission, and no later one names {@code diskId}.
    */
   public boolean isDiskSuperseded(long diskId) {

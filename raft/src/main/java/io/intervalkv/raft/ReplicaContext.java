@@ -62,7 +62,7 @@ final class ReplicaContext {
     return termState.getTerm();
   }
 
-  /** Returns whether this process counts toward a majority, by its own log. */
+  /** Returns whether this process holds the vote of its member, by its own log. */
   boolean isTrusted() {
     return quorumRules.isTrusted(memberId, admission.getCredential());
   }

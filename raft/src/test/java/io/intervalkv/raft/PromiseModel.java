@@ -121,7 +121,8 @@ final class PromiseModel {
       Process process = processes.get(index);
       return process.member != NONE
           && !process.isIntact
-          && (!isAdmitted(index) || admissions.getLast().get(process.member) == index
+          && (!isAdmitted(index)
+              || admissions.getLast().get(process.member) == index
               || promises.stream().anyMatch(promise -> promise.witness == index));
     }
 
@@ -252,11 +253,7 @@ final class PromiseModel {
         processes.set(
             index,
             new Process(
-                process.member,
-                logLength,
-                NONE,
-                true,
-                wasAdmitted ? process.promiseIndex : NONE));
+                process.member, logLength, NONE, true, wasAdmitted ? process.promiseIndex : NONE));
       }
     }
     return new State(
@@ -336,7 +333,11 @@ final class PromiseModel {
           stopped.withProcess(
               newIndex,
               new Process(
-                  process.member, process.logLength, NONE, process.isIntact, process.promiseIndex)));
+                  process.member,
+                  process.logLength,
+                  NONE,
+                  process.isIntact,
+                  process.promiseIndex)));
     }
     if (!isFaultTolerated) {
       return;
@@ -380,7 +381,8 @@ final class PromiseModel {
         && (current.atArbiter == Status.RELEASED
             || current.atWitness == Status.RELEASED
             || state.getAdmitted(process.logLength, current.witnessMember) != current.witness)) {
-      visitor.accept("end promise of " + index, state.withProcess(index, process.withPromise(NONE)));
+      visitor.accept(
+          "end promise of " + index, state.withProcess(index, process.withPromise(NONE)));
     }
     int newIndex = state.promises.size();
     if (!state.isAdmitted(index) || newIndex == bounds.promiseCount) {

@@ -33,10 +33,17 @@ class PromiseModelTest {
     // The smaller bound suffices for most rules, and is much faster.
     Bounds bounds =
         switch (rule) {
-          case UNANIMITY_NEEDS_WITNESS, WITNESS_FORGETS_AT_RESTART, FENCE_COVERS_ONE_INCARNATION, CONFIRMED_PROCESS_INHERITS_PROMISE -> new Bounds(3, 2, 2, 1);
+          case UNANIMITY_NEEDS_WITNESS,
+              WITNESS_FORGETS_AT_RESTART,
+              FENCE_COVERS_ONE_INCARNATION,
+              CONFIRMED_PROCESS_INHERITS_PROMISE ->
+              new Bounds(3, 2, 2, 1);
           default -> new Bounds(3, 1, 1, 1);
         };
-    assertThat(new PromiseModel(bounds, EnumSet.complementOf(EnumSet.of(rule))).exploreStates().lossTrace())
+    assertThat(
+            new PromiseModel(bounds, EnumSet.complementOf(EnumSet.of(rule)))
+                .exploreStates()
+                .lossTrace())
         .isPresent();
   }
 }

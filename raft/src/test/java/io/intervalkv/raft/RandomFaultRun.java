@@ -14,6 +14,8 @@ final class RandomFaultRun {
   private static final int MIN_VOTER_COUNT = 3;
 
   final SimulatedCluster cluster;
+  final PromiseFaults promiseFaults;
+  boolean hasPromises;
   boolean hasProgressed;
   int membershipChangeCount;
   int transferCount;
@@ -27,6 +29,7 @@ final class RandomFaultRun {
     int voterCount = seed % 2 == 0 ? 3 : 5;
     cluster = new SimulatedCluster(seed, voterCount, SimulatedCluster.SMALL_SETTINGS);
     random = cluster.random.split();
+    promiseFaults = new PromiseFaults(cluster, random);
     isMembershipFixed = random.nextBoolean();
     toleratedFaultCount = isMembershipFixed ? voterCount / 2 : MIN_VOTER_COUNT / 2;
     if (!isMembershipFixed) {
@@ -58,6 +61,9 @@ final class RandomFaultRun {
       }
       if (random.nextInt(faultIntervalMillis) == 0) {
         injectFault();
+      }
+      if (hasPromises) {
+        promiseFaults.advancePromises();
       }
     }
     clearFaults();
@@ -209,6 +215,7 @@ final class RandomFaultRun {
 
   private void clearFaults() {
     restoreLinks();
+    promiseFaults.endPromises();
     cluster.lossRate = 0;
     cluster.duplicationRate = 0;
     cluster.longDelayRate = 0;

@@ -7,14 +7,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Select other seeds with {@code -Draft.firstSeed} and {@code -Draft.seedCount}. */
 class RandomFaultTest {
   private static final long FIRST_SEED = Long.getLong("raft.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("raft.seedCount", 500);
 
-  @Test
-  void keepsSafetyUnderFaultsAndProgressesAfterThem() {
+  @ParameterizedTest(name = "hasPromises={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsSafetyUnderFaultsAndProgressesAfterThem(boolean hasPromises) {
     Map<String, Long> totals = new TreeMap<>();
     Map<Long, Throwable> failuresBySeed = new TreeMap<>();
     LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
@@ -22,6 +25,7 @@ class RandomFaultTest {
         .forEach(
             seed -> {
               RandomFaultRun run = new RandomFaultRun(seed);
+              run.hasPromises = hasPromises;
               try {
                 run.runAndVerify();
               } catch (AssertionError | RaftInvariantError | RuntimeException failure) {
@@ -36,6 +40,9 @@ class RandomFaultTest {
                 totals.merge("recoveries", (long) run.cluster.recoveryCount, Long::sum);
                 totals.merge("membershipChanges", (long) run.membershipChangeCount, Long::sum);
                 totals.merge("transfers", (long) run.transferCount, Long::sum);
+                if (hasPromises) {
+                  totals.merge("fences", (long) run.promiseFaults.fenceCount, Long::sum);
+                }
                 totals.merge("runsWithProgress", run.hasProgressed ? 1L : 0L, Long::sum);
               }
             });

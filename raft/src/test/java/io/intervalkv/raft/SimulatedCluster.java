@@ -102,9 +102,15 @@ final class SimulatedCluster {
     return member;
   }
 
-  /** An admitted process that keeps running is no fault once its successor is admitted. */
+  /**
+   * An admitted process that keeps running is no fault once its successor is admitted, unless it is
+   * a witness.
+   */
   boolean isFaulty(SimulatedMember member) {
-    return member.disk.isRecovering || member.disk.isRepairingLoss || contestedIds.get(member.id);
+    return member.disk.isRecovering
+        || member.disk.isRepairingLoss
+        || contestedIds.get(member.id)
+        || (hasDuplicate(member.id) && duplicates.get(member.id).isWitness);
   }
 
   boolean hasDuplicate(int id) {

@@ -20,6 +20,8 @@ final class SimulatedDisk {
   /** Is 0 until the first start. */
   long diskId;
 
+  int witnessId;
+
   /** Whether the host knows of the loss. */
   boolean isLost;
 
@@ -51,6 +53,7 @@ final class SimulatedDisk {
     copy.isRepairingLoss = isRepairingLoss;
     copy.baseTerm = baseTerm;
     copy.diskId = diskId;
+    copy.witnessId = witnessId;
     copy.isLost = isLost;
     return copy;
   }

@@ -28,6 +28,9 @@ final class SimulatedMember implements RaftHost {
   /** Whether another process of the member has run at the same time as this one. */
   boolean hasOverlapped;
 
+  /** Whether another member has made a promise to this process. */
+  boolean isWitness;
+
   Consumer<LogEntry> applyListener = _ -> {};
 
   private final SimulatedCluster cluster;
@@ -50,6 +53,9 @@ final class SimulatedMember implements RaftHost {
             id, cluster.settings, this, store, cluster.random.split(), disk.readStartupState());
     disk.diskId = disk.diskId == 0 ? cluster.random.nextLong() : disk.diskId;
     replica.describeDisk(disk.diskId, !disk.isLost);
+    if (disk.witnessId != 0) {
+      replica.setWitness(disk.witnessId);
+    }
     scheduleTask(POLL_INTERVAL_MILLIS, this::advanceRepair);
   }
 
@@ -200,6 +206,7 @@ final class SimulatedMember implements RaftHost {
     disk.isRepairingLoss |= disk.isRecovering && disk.isIncomplete;
     disk.isRecovering = false;
     disk.isLost = false;
+    disk.witnessId = 0;
     cluster.recoveryCount++;
   }
 

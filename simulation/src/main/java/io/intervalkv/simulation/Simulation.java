@@ -43,6 +43,12 @@ public final class Simulation {
 
   static final long UPGRADE_SEED_INTERVAL = 15;
 
+  /** Each even seed from here on has outages. The build runs no later seed without them. */
+  static final long FIRST_OUTAGE_SEED = 2_000_000;
+
+  /** With outages, other faults are rarer, so that the remaining members often have a leader. */
+  private static final int OUTAGE_FAULT_INTERVAL_FACTOR = 5;
+
   private Simulation() {}
 
   /**
@@ -63,6 +69,7 @@ public final class Simulation {
           cluster,
           random,
           hasOverload(seed),
+          seed >= FIRST_OUTAGE_SEED && seed % 2 == 0,
           hasUpgrade(seed) ? new UpgradeScenario(cluster) : null);
     } catch (RuntimeException exception) {
       failure = exception;
@@ -93,10 +100,12 @@ public final class Simulation {
       SimulatedCluster cluster,
       RandomGenerator random,
       boolean hasOverload,
+      boolean hasOutages,
       @Nullable UpgradeScenario upgrade) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
-    FaultInjector faults = new FaultInjector(cluster);
+    FaultInjector faults =
+        new FaultInjector(cluster, hasOutages ? OUTAGE_FAULT_INTERVAL_FACTOR : 1);
     RetentionChecker retention =
         new RetentionChecker(scheduler, cluster.getConfiguration().tuning().shard());
     cluster.getNetwork().addObserver(retention::observeFrame);
@@ -116,6 +125,9 @@ public final class Simulation {
     comparator.samplePeriodically();
     checkMapsPeriodically(cluster);
     Duration faultDuration = Draws.drawDuration(random, 3000, 10_000);
+    if (hasOutages) {
+      faults.startOutages();
+    }
     if (hasOverload) {
       new OverloadScenario(workload, cluster).startArrivals(faultDuration);
     }

@@ -133,6 +133,8 @@ class MembershipTest {
     setNodeState(target, NodeState.DRAINING);
     cluster.waitUntil("the drain of the target", () -> target.getReplicas().isEmpty());
     PlacementConvergence.waitForConvergence(cluster);
+    // A fence would admit the node without the operator.
+    cluster.getNetwork().holdFrames(frame -> frame.message() instanceof PeerFrame.FenceRequest);
     followers.getFirst().cutPower();
     new SimulatedOperator(cluster).confirmDisksPeriodically(Duration.ofMillis(100));
 

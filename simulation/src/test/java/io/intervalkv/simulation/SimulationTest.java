@@ -140,6 +140,19 @@ class SimulationTest {
   }
 
   @Test
+  void passesSeedsWithOutagesAndReachesFences() {
+    List<SimulationResult> results =
+        LongStream.range(0, 12)
+            .parallel()
+            .mapToObj(index -> Simulation.runSeed(Simulation.FIRST_OUTAGE_SEED + 2 * index, null))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
+        .anyMatch(result -> result.counters().containsKey("server.promises_fenced"));
+  }
+
+  @Test
   void givesOneTracePerSeed() {
     List<String> firstLines = new ArrayList<>();
     List<String> secondLines = new ArrayList<>();

@@ -258,10 +258,7 @@ final class FaultInjector {
   private ZoneOutageFaults.Zones findZones(ClusterMap map, List<NodeProcess> replicas) {
     List<List<NodeProcess>> zones = replicas.stream().map(node -> listZone(map, node)).toList();
     return new ZoneOutageFaults.Zones(
-        replicas.getFirst(),
-        zones.getFirst().size() > 1,
-        zones.get(1),
-        zones.get(2));
+        replicas.getFirst(), zones.getFirst().size() > 1, zones.get(1), zones.get(2));
   }
 
   private List<NodeProcess> listZone(ClusterMap map, NodeProcess member) {

@@ -205,6 +205,21 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /**
+   * Answers {@link Request.UpdateTicket}.
+   *
+   * @param arbiterNanos the sender's monotonic clock
+   */
+  record TicketReply(long ticketId, PromiseStatus status, long arbiterNanos) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(45);
+      writer.writeLong(ticketId);
+      writer.writeEnum(status);
+      writer.writeLong(arbiterNanos);
+    }
+  }
+
   /** The restore record that the shard has committed. */
   record RestoreReply(RestoreRecord record) implements Reply {
     @Override
@@ -256,6 +271,8 @@ public sealed interface Reply extends Encodable {
       case 10 -> new RestoreReply(RestoreRecord.decode(reader));
       case 11 -> new StaleNonce(reader.readLong());
       case 20 -> new UndecidedReply(reader.readList(UndecidedVote::decode), reader.readVarInt());
+      case 45 ->
+          new TicketReply(reader.readLong(), PromiseStatus.decode(reader), reader.readLong());
       case 29 -> new VersionReply(reader.readNonNegativeLong());
       default -> throw new MalformedDataException("unknown reply type " + type);
     };

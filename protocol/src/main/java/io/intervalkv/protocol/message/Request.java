@@ -65,6 +65,31 @@ public sealed interface Request extends Encodable {
   }
 
   /**
+   * Opens, polls or decides the ticket of a replica's promise at its arbiter, a node outside the
+   * shard. It is answered with {@link Reply.TicketReply}.
+   *
+   * @param endpoint that of the promising replica
+   * @param ticketId {@link #NEW_TICKET} replaces the replica's ticket
+   * @param status the new one, if the ticket is still {@link PromiseStatus#HELD}
+   * @param minArbiterNanos a time that the arbiter's monotonic clock must have reached
+   */
+  record UpdateTicket(
+      int shardId, int endpoint, long ticketId, PromiseStatus status, long minArbiterNanos)
+      implements Request {
+    public static final long NEW_TICKET = 0;
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(45);
+      writer.writeVarLong(shardId);
+      writer.writeVarLong(endpoint);
+      writer.writeLong(ticketId);
+      writer.writeEnum(status);
+      writer.writeLong(minArbiterNanos);
+    }
+  }
+
+  /**
    * Reads keys of one shard; answered with {@link Reply.ReadReply}.
    *
    * @param atVersion the version to read at, or {@link #LATEST}

@@ -94,6 +94,13 @@ final class RequestDecoder {
                           element.readVarInt(), element.readVarLong())),
               reader.readList(BinaryReader::readVarInt));
       case 40 -> new Request.ConfirmDisk(reader.readBoolean());
+      case 45 ->
+          new Request.UpdateTicket(
+              reader.readVarInt(),
+              reader.readVarInt(),
+              reader.readLong(),
+              PromiseStatus.decode(reader),
+              reader.readLong());
       case 50 ->
           new Request.ReportRelease(
               reader.readVarInt(), Release.decode(reader), reader.readVarLong());

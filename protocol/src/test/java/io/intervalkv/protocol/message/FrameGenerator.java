@@ -47,6 +47,12 @@ public final class FrameGenerator {
             new Request.GetClusterMap(),
             new Request.GetStatus(),
             new Request.ConfirmDisk(random.nextBoolean()),
+            new Request.UpdateTicket(
+                generateInt(),
+                generateInt(),
+                random.nextLong(),
+                selectConstant(PromiseStatus.values()),
+                random.nextLong()),
             new Request.GetChecksum(),
             new Request.GetFreshVersion(),
             new Request.UpdateRestore(generateRestoreRecord()),
@@ -164,6 +170,8 @@ public final class FrameGenerator {
             new Reply.VersionReply(generateLong()),
             new Reply.RestoreReply(generateRestoreRecord()),
             new Reply.PinReply(generateLong()),
+            new Reply.TicketReply(
+                random.nextLong(), selectConstant(PromiseStatus.values()), random.nextLong()),
             new Reply.StaleNonce(random.nextLong()),
             new Reply.ChecksumReply(generateLong(), generateLong()),
             new Reply.KeyOverloaded(generateKey(), generateInt()),

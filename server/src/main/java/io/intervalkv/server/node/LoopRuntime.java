@@ -7,6 +7,7 @@ import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.PinStatus;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -31,6 +32,7 @@ import io.intervalkv.server.replica.RepairPacer;
 import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
 import io.intervalkv.server.request.RequestDispatcher;
+import io.intervalkv.server.restart.Arbiter;
 import io.intervalkv.server.restart.RestartCheck;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.server.shard.leader.DataShard;
@@ -61,6 +63,7 @@ final class LoopRuntime
   private final PeerMonitor peerMonitor;
   private final LoopSampler sampler;
   private final RestartCheck restartCheck;
+  private final Arbiter arbiter;
   private final ShardRouter router;
   private final RepairPacer repairPacer;
   private final CopySpaceBudget copySpaceBudget = new CopySpaceBudget();
@@ -120,6 +123,11 @@ final class LoopRuntime
     this.clockSampler = new ClockSampler(loop, node.clock);
     this.sampler = new LoopSampler(tuning.failureDetection(), loop, endpoint, peerMonitor);
     this.restartCheck = new RestartCheck(this, storage.getLog(), peerMonitor, node.clock, endpoint);
+    this.arbiter =
+        new Arbiter(
+            loop::getMonotonicNanos,
+            loop.getRandom(),
+            tuning.failureDetection().getMaxPauseNanos());
     this.router = new ShardRouter(loop, resources.connector(), map, endpoint);
     // A leader has two copies of each vote. As a follower, the loop accepts four such budgets.
     this.participantMonitor =
@@ -213,15 +221,20 @@ final class LoopRuntime
         nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
   }
 
-  /** Runs {@code callback} once each leadership is transferred or has no eligible successor. */
+  /**
+   * Runs {@code callback} once each leadership is transferred or has no eligible successor, and the
+   * replicas are prepared for a restart.
+   */
   void drainLeaderships(Runnable callback) {
     peerMonitor.getHealth().startDraining();
+    restartCheck.prepareStop();
     peerMonitor.getTickTimer().recordActivity();
     // The delay covers a tick, which starts the transfers, and the redirects of the last requests.
     loop.schedule(
         tuning.failureDetection().minElectionTimeout().toNanos(),
         () -> {
-          if (replicas.stream().anyMatch(ReplicaDriver::isChangingLeader)) {
+          if (replicas.stream().anyMatch(ReplicaDriver::isChangingLeader)
+              || restartCheck.isStopPremature()) {
             drainLeaderships(callback);
           } else {
             callback.run();
@@ -505,6 +518,11 @@ final class LoopRuntime
   @Override
   public void confirmNodeDisk(boolean isDataLossAccepted) {
     node.confirmDisk(isDataLossAccepted);
+  }
+
+  @Override
+  public Reply updateTicket(Request.UpdateTicket request) {
+    return arbiter.handleRequest(request);
   }
 
   @Override

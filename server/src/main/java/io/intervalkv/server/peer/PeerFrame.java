@@ -5,6 +5,7 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.PromiseStatus;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.RaftMessage;
@@ -272,6 +273,50 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
+  /** A frame about a {@link Promise} in one shard. */
+  sealed interface PromiseFrame extends DiskFrame {
+    int shardId();
+  }
+
+  /**
+   * Asks the witness to hold or to release a promise, and is answered with {@link PromiseReply}.
+   *
+   * @param minArbiterNanos a time that the monotonic clock of the promise's arbiter has reached
+   */
+  record PromiseUpdate(int shardId, Promise promise, boolean isRelease, long minArbiterNanos)
+      implements PromiseFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(32);
+      writer.writeVarLong(shardId);
+      promise.encode(writer);
+      writer.writeBoolean(isRelease);
+      writer.writeLong(minArbiterNanos);
+    }
+  }
+
+  /** Asks the witness to fence the sender's earlier process. Only a success is answered. */
+  record FenceRequest(int shardId) implements PromiseFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(33);
+      writer.writeVarLong(shardId);
+    }
+  }
+
+  /** Reports the status at the witness of the {@link Promise} with these two numbers. */
+  record PromiseReply(int shardId, long incarnation, long sequenceNumber, PromiseStatus status)
+      implements PromiseFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(34);
+      writer.writeVarLong(shardId);
+      writer.writeLong(incarnation);
+      writer.writeVarLong(sequenceNumber);
+      writer.writeEnum(status);
+    }
+  }
+
   private static void writeRepairHeader(int type, int shardId, long queryId, BinaryWriter writer) {
     writer.writeByte(type);
     writer.writeVarLong(shardId);
@@ -345,6 +390,19 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readList(ReplicaReport::decode));
           case 19 -> new PortProbeFailure();
           case 20 -> new BlockedPortConfirmation();
+          case 32 ->
+              new PromiseUpdate(
+                  reader.readVarInt(),
+                  Promise.decode(reader),
+                  reader.readBoolean(),
+                  reader.readLong());
+          case 33 -> new FenceRequest(reader.readVarInt());
+          case 34 ->
+              new PromiseReply(
+                  reader.readVarInt(),
+                  reader.readLong(),
+                  reader.readVarLong(),
+                  PromiseStatus.decode(reader));
           default -> throw new MalformedDataException("unknown peer frame type " + type);
         };
     reader.requireEnd();

@@ -164,11 +164,14 @@ final class RaftMessageCodec {
 
   private static void encodeCredential(Credential credential, BinaryWriter writer) {
     writer.writeBoolean(credential instanceof Credential.Admitted);
+    writer.writeVarLong(credential.witnessId());
     switch (credential) {
-      case Credential.Admitted admitted -> writer.writeLong(admitted.incarnation());
+      case Credential.Admitted admitted -> {
+        writer.writeLong(admitted.incarnation());
+        writeIncarnations(admitted.fencedIncarnations(), writer);
+      }
       case Credential.Recovering recovering -> {
-        writer.writeVarLong(recovering.predecessors().size());
-        recovering.predecessors().forEach(writer::writeLong);
+        writeIncarnations(recovering.predecessors(), writer);
         writer.writeLong(recovering.token());
         writer.writeLong(recovering.diskId());
         writer.writeBoolean(recovering.mayBeCurrent());
@@ -176,13 +179,23 @@ final class RaftMessageCodec {
     }
   }
 
+  private static void writeIncarnations(List<Long> incarnations, BinaryWriter writer) {
+    writer.writeVarLong(incarnations.size());
+    for (int index = 0; index < incarnations.size(); index++) {
+      writer.writeLong(incarnations.get(index));
+    }
+  }
+
   private static Credential decodeCredential(BinaryReader reader) {
-    if (reader.readBoolean()) {
-      return new Credential.Admitted(reader.readLong());
+    boolean isAdmitted = reader.readBoolean();
+    int witnessId = reader.readVarInt();
+    if (isAdmitted) {
+      return new Credential.Admitted(
+          reader.readLong(), witnessId, reader.readList(BinaryReader::readLong));
     }
     List<Long> predecessors = reader.readList(BinaryReader::readLong);
     return new Credential.Recovering(
-        reader.readLong(), reader.readLong(), reader.readBoolean(), predecessors);
+        reader.readLong(), reader.readLong(), reader.readBoolean(), predecessors, witnessId);
   }
 
   static Membership decodeMembership(BinaryReader reader) {

@@ -63,6 +63,7 @@ public final class AccessPolicy {
           Request.ReportNode _,
           Request.ReportRelease _,
           Request.RaiseLoopCount _,
+          Request.UpdateTicket _,
           Request.ReportMove _ ->
           AccessRole.NODE;
     };

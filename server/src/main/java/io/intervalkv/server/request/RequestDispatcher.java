@@ -59,6 +59,8 @@ public final class RequestDispatcher {
     /** Applies an operator's confirmation of the disk on all loops, before any later status. */
     void confirmNodeDisk(boolean isDataLossAccepted);
 
+    Reply updateTicket(Request.UpdateTicket request);
+
     /** Gathers the status of all loops. {@code callback} runs on this loop. */
     void collectNodeStatus(Consumer<NodeStatus> callback);
 
@@ -179,6 +181,7 @@ public final class RequestDispatcher {
         host.confirmNodeDisk(confirmation.isDataLossAccepted());
         sendStatus(host, connection, request);
       }
+      case Request.UpdateTicket update -> request.sendReply(host.updateTicket(update));
       default -> scheduler.addRequest(request);
     }
   }

@@ -16,15 +16,18 @@ import java.util.TreeMap;
  * @param conditionsByShardId for each replica that the log holds
  * @param confirmedPositions by endpoint: the log's position that an operator has confirmed, and
  *     that this peer has not answered for
+ * @param witnessIdsByShardId for each replica with a promise, see {@link Promiser}
  */
 record CheckState(
     long diskId,
     Map<Integer, DurablePosition> uncheckedPositions,
     Map<Integer, DataCondition> conditionsByShardId,
-    Map<Integer, DurablePosition> confirmedPositions) {
+    Map<Integer, DurablePosition> confirmedPositions,
+    Map<Integer, Integer> witnessIdsByShardId) {
 
   static CheckState createEmpty(long diskId) {
-    return new CheckState(diskId, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    return new CheckState(
+        diskId, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
   }
 
   static CheckState decode(byte[] bytes) {
@@ -41,9 +44,15 @@ record CheckState(
     if (reader.hasRemaining()) {
       readPositions(reader, state.confirmedPositions);
     }
-    reader.requireEnd();
+    while (reader.hasRemaining()) {
+      state.witnessIdsByShardId.put(reader.readVarInt(), reader.readVarInt());
+    }
     return new CheckState(
-        diskId, state.uncheckedPositions, state.conditionsByShardId, state.confirmedPositions);
+        diskId,
+        state.uncheckedPositions,
+        state.conditionsByShardId,
+        state.confirmedPositions,
+        state.witnessIdsByShardId);
   }
 
   byte[] encodeToBytes() {
@@ -57,6 +66,11 @@ record CheckState(
         });
     writer.writeLong(diskId);
     writePositions(writer, confirmedPositions);
+    witnessIdsByShardId.forEach(
+        (shardId, witnessId) -> {
+          writer.writeVarLong(shardId);
+          writer.writeVarLong(witnessId);
+        });
     return writer.toByteArray();
   }
 

@@ -4,6 +4,8 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.raft.RaftRole;
+import io.intervalkv.server.peer.Peer;
+import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.ReplicaReport;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,15 +30,23 @@ final class ReplicaCheck {
 
   final int shardId;
   final RaftReplica raft;
+  final Promiser promiser;
 
   DataCondition condition = DataCondition.INTACT;
 
   private final RestartCheck.Host host;
   private final IntFunction<Witness> witnesses;
   private final long diskId;
+  private final PromiseHolder promiseHolder;
   private final Set<Long> confirmedIncarnations = new HashSet<>();
   private long waitStartNanos;
   private boolean isConfirmationRequired;
+
+  /**
+   * Whether the shard cannot count on the witness of this replica. The process that holds the
+   * promise may still run, and would accept an old copy of this disk.
+   */
+  private boolean isWitnessAbsent;
 
   /**
    * @param witnesses gives the witness at an endpoint
@@ -45,12 +56,15 @@ final class ReplicaCheck {
       RaftReplica raft,
       RestartCheck.Host host,
       IntFunction<Witness> witnesses,
-      long diskId) {
+      long diskId,
+      Promiser promiser) {
     this.shardId = shardId;
     this.raft = raft;
     this.host = host;
     this.witnesses = witnesses;
     this.diskId = diskId;
+    this.promiser = promiser;
+    promiseHolder = new PromiseHolder(shardId, raft, host);
     waitStartNanos = host.getEventLoop().getMonotonicNanos();
     raft.describeDisk(diskId, false);
   }
@@ -73,8 +87,17 @@ final class ReplicaCheck {
     return condition == DataCondition.LOST;
   }
 
+  /** Returns whether a confirmation must accept a possible loss of commits. */
   boolean isSuspect() {
-    return condition == DataCondition.SUSPECT;
+    return condition == DataCondition.SUSPECT || isWitnessAbsent;
+  }
+
+  void handlePromiseFrame(Peer sender, PeerFrame.PromiseFrame frame) {
+    switch (frame) {
+      case PeerFrame.PromiseUpdate update -> promiseHolder.handleUpdate(sender, update);
+      case PeerFrame.FenceRequest _ -> promiseHolder.handleFenceRequest(sender);
+      case PeerFrame.PromiseReply reply -> promiser.handleReply(reply);
+    }
   }
 
   void markSuspect() {
@@ -97,16 +120,28 @@ final class ReplicaCheck {
   }
 
   void tick(long nowNanos) {
+    promiser.tick(nowNanos);
+    promiseHolder.tick();
     if (raft.isRecovering()) {
       describeDisk();
     }
-    if (!raft.isRecovering() || !isBlockedByAbsentVoter()) {
+    boolean wasWitnessAbsent = isWitnessAbsent;
+    isWitnessAbsent =
+        raft.getWitnessId() != Endpoints.NONE && areReportsRequired() && isBlockedByPromise();
+    if (isWitnessAbsent != wasWitnessAbsent
+        || !(raft.isRecovering() || isWitnessAbsent)
+        || !isBlockedByAbsentVoter()) {
       waitStartNanos = nowNanos;
       isConfirmationRequired = false;
     } else if (!isConfirmationRequired && nowNanos - waitStartNanos >= CONFIRMATION_DELAY_NANOS) {
       isConfirmationRequired = true;
+      if (isWitnessAbsent) {
+        host.countEvent("waits_for_witness");
+      }
       LOGGER.warn(
-          "Shard {} waits for an unreachable member, or for one that has no replica of it yet, because this node has restarted. See 'intervalkv status'",
+          isWitnessAbsent
+              ? "Shard {} waits for the missing member to which this node has promised its vote. A confirmation loses nothing if that member's process has ended. See 'intervalkv status'"
+              : "Shard {} waits for an unreachable member, or for one that has no replica of it yet, because this node has restarted. See 'intervalkv status'",
           shardId);
     }
   }
@@ -118,6 +153,7 @@ final class ReplicaCheck {
   void describeDisk() {
     boolean isExamined =
         !confirmedIncarnations.isEmpty()
+            || promiser.isPredecessorFenced()
             || listOtherMembers().stream()
                 .filter(findLatestMembership(collectReports()).voters()::contains)
                 .allMatch(voterId -> witnesses.apply(voterId).uncheckedPosition == null);
@@ -135,6 +171,23 @@ final class ReplicaCheck {
         "Shard {} votes again, because an operator has confirmed its disk{}",
         shardId,
         isSuspect() ? " and has accepted a possible loss of commits" : "");
+    if (isWitnessAbsent) {
+      promiser.discardPromise();
+    }
+  }
+
+  /**
+   * Returns whether the witness is no reachable voter with data, or a majority without it may wait
+   * for this promise alone. The operator may be unable to confirm the witness's disk.
+   */
+  private boolean isBlockedByPromise() {
+    Map<Integer, ReplicaReport> reports = collectReports();
+    Membership membership = findLatestMembership(reports);
+    IntPredicate hasData = id -> reports.containsKey(id) && !reports.get(id).isLost();
+    int witnessId = raft.getWitnessId();
+    return !(hasData.test(witnessId) && membership.voters().contains(witnessId))
+        || ((!raft.isRecovering() || !confirmedIncarnations.isEmpty())
+            && membership.isQuorum(id -> id != witnessId && hasData.test(id)));
   }
 
   private boolean isKnownToLackData() {
@@ -147,7 +200,7 @@ final class ReplicaCheck {
     Membership membership = findLatestMembership(reports);
     return !isKnownToLackData()
         && reports.values().stream().noneMatch(ReplicaReport::isLeader)
-        && !confirmedIncarnations.containsAll(listIncarnations(reports))
+        && (isWitnessAbsent || !confirmedIncarnations.containsAll(listIncarnations(reports)))
         && membership.voters().contains(raft.getMemberId())
         && !(reports.keySet().containsAll(membership.voters()) && canWinUnanimously(reports))
         && membership.isQuorum(id -> reports.containsKey(id) && !reports.get(id).isLost());

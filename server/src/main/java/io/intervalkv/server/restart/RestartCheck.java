@@ -3,6 +3,7 @@ package io.intervalkv.server.restart;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.server.formation.NodeReplacedException;
@@ -13,6 +14,7 @@ import io.intervalkv.server.peer.ReplicaReport;
 import io.intervalkv.server.time.ClusterClock;
 import io.intervalkv.storage.wal.DurablePosition;
 import io.intervalkv.storage.wal.WriteAheadLog;
+import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +47,9 @@ public final class RestartCheck {
 
     void countEvent(String counterName);
 
+    void sendToNode(
+        int nodeId, Request request, long deadlineNanos, ShardRequester.ReplyHandler handler);
+
     /** Removes {@code shardId} from the lost shards of the node record. */
     void completeRecovery(int shardId, Runnable onDurable);
 
@@ -55,6 +60,7 @@ public final class RestartCheck {
   private final Host host;
   private final WriteAheadLog log;
   private final RaftTransport transport;
+  private final PeerMonitor peerMonitor;
   private final int endpoint;
   private final long diskId;
   private final List<ReplicaCheck> replicas = new ArrayList<>();
@@ -81,6 +87,7 @@ public final class RestartCheck {
       Host host, WriteAheadLog log, PeerMonitor peerMonitor, ClusterClock clock, int endpoint) {
     this.host = host;
     this.log = log;
+    this.peerMonitor = peerMonitor;
     this.transport = new RaftTransport(log, peerMonitor, clock);
     this.endpoint = endpoint;
     long storedDiskId = CheckState.decode(log.getCheckState()).diskId();
@@ -90,7 +97,18 @@ public final class RestartCheck {
 
   /** Adds a replica that is in recovery mode. One that is added after {@link #start} is new. */
   public void addReplica(int shardId, RaftReplica raft) {
-    ReplicaCheck replica = new ReplicaCheck(shardId, raft, host, transport::getWitness, diskId);
+    Promiser promiser =
+        new Promiser(
+            shardId,
+            raft,
+            host,
+            peerMonitor::getPeer,
+            onDurable -> {
+              saveState();
+              log.runAfterDurable(onDurable);
+            });
+    ReplicaCheck replica =
+        new ReplicaCheck(shardId, raft, host, transport::getWitness, diskId, promiser);
     replicas.add(replica);
     uncheckedReplicas.add(replica);
     uncheckedCount++;
@@ -141,6 +159,8 @@ public final class RestartCheck {
               ? DataCondition.LOST
               : state.conditionsByShardId().getOrDefault(replica.shardId, unlistedCondition);
       replica.listOtherMembers().forEach(transport::getWitness);
+      replica.raft.setWitness(
+          state.witnessIdsByShardId().getOrDefault(replica.shardId, Endpoints.NONE));
     }
     for (Witness witness : transport.getWitnesses()) {
       witness.confirmedPosition = state.confirmedPositions().get(witness.peer.getEndpoint());
@@ -169,7 +189,7 @@ public final class RestartCheck {
     uncheckedReplicas.stream()
         .filter(replica -> replica.shardId == shardId)
         .findFirst()
-        .ifPresent(this::finishCheck);
+        .ifPresentOrElse(this::finishCheck, this::saveState);
   }
 
   /** Returns the count of replicas that have yet to record durably that their disk is current. */
@@ -221,6 +241,16 @@ public final class RestartCheck {
     confirmedReplicas.forEach(ReplicaCheck::confirmDisk);
   }
 
+  /** Lets each replica that a restart would leave without a quorum make its last promise. */
+  public void prepareStop() {
+    replicas.forEach(replica -> replica.promiser.prepareStop());
+  }
+
+  /** Returns whether a witness has yet to accept a promise of {@link #prepareStop}. */
+  public boolean isStopPremature() {
+    return replicas.stream().anyMatch(replica -> replica.promiser.isStopPremature());
+  }
+
   public RaftTransport getTransport() {
     return transport;
   }
@@ -234,6 +264,11 @@ public final class RestartCheck {
       case PeerFrame.DiskPosition update -> witness.peerPosition.advanceTo(update.senderPosition());
       case PeerFrame.DiskQuery query -> sender.sendFrame(createReport(sender, query.queryId()));
       case PeerFrame.DiskReport report -> handleReport(witness, report);
+      case PeerFrame.PromiseFrame promiseFrame ->
+          replicas.stream()
+              .filter(replica -> replica.shardId == promiseFrame.shardId())
+              .findFirst()
+              .ifPresent(replica -> replica.handlePromiseFrame(sender, promiseFrame));
       default -> {}
     }
   }
@@ -373,8 +408,12 @@ public final class RestartCheck {
 
   private void saveState() {
     CheckState state = CheckState.createEmpty(diskId);
-    replicas.forEach(
-        replica -> state.conditionsByShardId().put(replica.shardId, replica.condition));
+    for (ReplicaCheck replica : replicas) {
+      state.conditionsByShardId().put(replica.shardId, replica.condition);
+      if (replica.raft.getWitnessId() != Endpoints.NONE) {
+        state.witnessIdsByShardId().put(replica.shardId, replica.raft.getWitnessId());
+      }
+    }
     // After a restart, a position that no replica awaits would mark the checked ones as old.
     boolean arePositionsRequired =
         uncheckedReplicas.stream().anyMatch(replica -> !replica.isLost());

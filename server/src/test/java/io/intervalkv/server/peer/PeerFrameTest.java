@@ -8,6 +8,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.IntentClaim;
+import io.intervalkv.protocol.message.PromiseStatus;
 import io.intervalkv.raft.Admission;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.Credential;
@@ -49,6 +50,19 @@ class PeerFrameTest {
       frames.add(new PeerFrame.RaftFrame(130, new DurablePosition(3, 400), 1L << 50, message));
     }
     frames.add(new PeerFrame.DiskPosition(new DurablePosition(3, 400)));
+    for (Credential credential :
+        List.of(
+            new Credential.Admitted(-9, 512, List.of(-3L, 4L)),
+            new Credential.Recovering(-7, 8, true, List.of(-9L), 512))) {
+      frames.add(
+          new PeerFrame.RaftFrame(
+              130, DurablePosition.START, 0, new RaftMessage.AppendResponse(5, credential, 6)));
+    }
+    frames.add(
+        new PeerFrame.PromiseUpdate(
+            7, new Promise(-9, 2, -8, new LogPosition(300, 5), 4, -7), true, -6));
+    frames.add(new PeerFrame.FenceRequest(7));
+    frames.add(new PeerFrame.PromiseReply(7, -9, 2, PromiseStatus.FENCED));
     frames.add(new PeerFrame.DiskQuery(7));
     frames.add(
         new PeerFrame.DiskReport(

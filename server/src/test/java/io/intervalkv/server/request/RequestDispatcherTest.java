@@ -404,6 +404,11 @@ class RequestDispatcherTest {
     }
 
     @Override
+    public Reply updateTicket(Request.UpdateTicket request) {
+      throw new UnsupportedOperationException("the host is no arbiter");
+    }
+
+    @Override
     public boolean isForming() {
       return false;
     }

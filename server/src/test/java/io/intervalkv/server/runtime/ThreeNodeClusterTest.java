@@ -105,9 +105,10 @@ class ThreeNodeClusterTest {
     waitUntil(this::hasPreferredLeaders);
     assertThat(client.getStatus(3).counters().get("snapshots_installed")).isPositive();
     verifyValues();
-    cluster.stopNodes(1, 3);
+    cluster.stopNodes(1);
+    // Node 2 is the witness of this clean stop, so the restart needs no confirmation.
+    cluster.stopNodes(3);
     cluster.startNodes(3);
-    confirmDisk(3);
     verifyValues();
   }
 

@@ -108,12 +108,15 @@ public final class SimulatedOperator {
   /**
    * Confirms each disk for which {@code status} would name the command, unless it was rolled back
    * or a second process has the node's id. The operator cannot see corruption, and so confirms a
-   * corrupt disk too. A possible loss is accepted only if the logs have lost nothing.
+   * corrupt disk too. A possible loss is accepted only if the logs have lost nothing, and no
+   * rollback can follow the end of a promise to a witness that may still run.
    */
   public void confirmDisksPeriodically(Duration interval) {
     if (!haveFaultsStopped || !cluster.getNodes().stream().allMatch(SimulatedNode::isRunning)) {
       for (SimulatedNode node : cluster.getNodes()) {
-        if (node.hasSuspectReplica() && !node.isMissingLogData()) {
+        if (node.hasSuspectReplica()
+            && !node.isMissingLogData()
+            && (haveFaultsStopped || node.getLiveEventCount("waits_for_witness") == 0)) {
           node.confirmDiskAcceptingDataLoss();
         } else if (node.isConfirmationRequired() && node.isConfirmableInGoodFaith()) {
           node.confirmDisk();

@@ -1,0 +1,349 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.peer.PeerFrame;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedDisk;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.Frame;
+import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.network.Partition;
+import io.intervalkv.simulation.runtime.Scheduler;
+import io.intervalkv.simulation.runtime.Trace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * One of three zones is unreachable, and a node of another one restarts. The fields name the
+ * members of shard 1, and the other node in the zone of {@code promiser}.
+ */
+class RestartDuringOutageTest {
+  private static final Duration PROMISE_PERIOD = Duration.ofSeconds(3);
+  private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(10);
+  private static final Duration LONG_PAUSE = Duration.ofSeconds(6);
+
+  private enum Fault {
+    SIGTERM,
+    SIGKILL,
+    POWER_LOSS,
+    LONG_PAUSE
+  }
+
+  private final TrackedValue trackedValue = new TrackedValue();
+  private SimulatedCluster cluster;
+  private SimulatedNode absent;
+  private SimulatedNode promiser;
+  private SimulatedNode witness;
+  private SimulatedNode arbiter;
+
+  @ParameterizedTest
+  @CsvSource({
+    "3,3,SIGTERM",
+    "6,3,SIGTERM",
+    "6,3,SIGKILL",
+    "6,3,POWER_LOSS",
+    "6,3,LONG_PAUSE",
+    "6,5,SIGTERM",
+    "9,5,POWER_LOSS"
+  })
+  void servesAfterARestartOfEachSurvivor(int nodeCount, int replicaCount, Fault fault) {
+    startCluster(nodeCount, 4, replicaCount);
+    List<SimulatedNode> lostNodes = listZone(absent);
+    lostNodes.forEach(SimulatedNode::cutPower);
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (!lostNodes.contains(node)) {
+        advanceTime(PROMISE_PERIOD);
+        verifyAndChangeValue();
+        restartNode(node, fault);
+        long startNanos = cluster.getScheduler().getNowNanos();
+        cluster.waitUntil("the admission", node::isRecovered);
+        verifyAndChangeValue();
+        assertThat(Duration.ofNanos(cluster.getScheduler().getNowNanos() - startNanos))
+            .isLessThan(RECOVERY_LIMIT);
+      }
+    }
+    lostNodes.forEach(SimulatedNode::start);
+    cluster.waitUntilHealthy();
+    verifyAndChangeValue();
+  }
+
+  @Test
+  void servesAfterACleanRestartOfAWholeZone() {
+    startOutage(6);
+    List<SimulatedNode> zone = listZone(promiser);
+    zone.stream().map(SimulatedNode::drainLeaderships).toList().forEach(cluster::waitForResult);
+    zone.forEach(SimulatedNode::kill);
+    zone.forEach(SimulatedNode::start);
+    verifyAndChangeValue();
+  }
+
+  @Test
+  void sendsNoPromiseFrameWhileAllMembersRun() {
+    startCluster(6, 1, 3);
+    List<Frame> frames = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.message() instanceof PeerFrame.PromiseFrame
+                  || frame.isRequest(Request.UpdateTicket.class)) {
+                frames.add(frame);
+              }
+            });
+    Partition partition = isolateNodes(listZone(absent));
+    advanceTime(PROMISE_PERIOD);
+    cluster.getNetwork().removePartition(partition);
+    advanceTime(RECOVERY_LIMIT);
+    assertThat(frames).isNotEmpty();
+    frames.clear();
+
+    verifyAndChangeValue();
+    advanceTime(RECOVERY_LIMIT);
+    assertThat(frames).isEmpty();
+  }
+
+  @Test
+  void replacesArbiterThatHasRestarted() {
+    startOutage(6);
+    restartNode(arbiter, Fault.POWER_LOSS);
+    advanceTime(RECOVERY_LIMIT);
+    restartNode(promiser, Fault.POWER_LOSS);
+    verifyAndChangeValue();
+  }
+
+  /** The witness keeps the promise, and only the arbiter knows of its release. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsCommitsAfterAReleaseAndARollback(boolean isArbiterRestarted) {
+    Partition partition = startOutage(6);
+    SimulatedDisk backup = promiser.getDisk().copyBlocks();
+    partition = replacePartition(partition, witness);
+    verifyAndChangeValue();
+
+    promiser.replaceDisk(backup);
+    if (isArbiterRestarted) {
+      restartNode(arbiter, Fault.SIGKILL);
+    }
+    partition = replacePartition(partition, absent);
+    promiser.start();
+    verifyNoLeader();
+    cluster.getNetwork().removePartition(partition);
+    verifyAndChangeValue();
+  }
+
+  /** The first process could otherwise form a second majority, with the absent member. */
+  @Test
+  void commitsNothingWithTheOriginalOfAnAdmittedClone() {
+    Partition partition = startOutage(6);
+    FrameRule releases = holdTicketRequests(promiser);
+    separateNodes(List.of(promiser), List.of(witness));
+    SimulatedNode clone = cluster.startDuplicate(promiser, promiser.getDisk().copyBlocks());
+    separateNodes(List.of(clone), List.of(absent));
+    cluster.waitUntil("the admission", clone::isRecovered);
+    verifyAndChangeValue();
+
+    clone.cutPower();
+    witness.cutPower();
+    releases.releaseFrames();
+    cluster.getNetwork().removePartition(partition);
+    verifyNoLeader();
+  }
+
+  @Test
+  void servesWithTheOriginalOfACloneThatWasNotAdmitted() {
+    startOutage(6);
+    FrameRule releases = holdTicketRequests(promiser);
+    Partition partition = separateNodes(List.of(promiser), List.of(witness));
+    SimulatedNode clone = cluster.startDuplicate(promiser, promiser.getDisk().copyBlocks());
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.source().equals(clone.getMachine())
+                    && frame.message() instanceof PeerFrame.RaftFrame);
+    cluster.waitUntil("a fence", () -> cluster.getServerEventCount("promises_fenced") > 0);
+    clone.cutPower();
+    releases.releaseFrames();
+    cluster.getNetwork().removePartition(partition);
+
+    cluster.waitUntil(
+        "a new admission", () -> cluster.getServerEventCount("admissions_renounced") > 0);
+    verifyAndChangeValue();
+  }
+
+  /** The disk is a copy from the clean stop, whose promise the first restart has used. */
+  @Test
+  void keepsCommitsAfterARollbackToACleanStop() {
+    Partition partition = startOutage(3);
+    cluster.waitForResult(promiser.drainLeaderships());
+    promiser.kill();
+    SimulatedDisk backup = promiser.getDisk().copyBlocks();
+    promiser.start();
+    cluster.waitUntil("the admission", promiser::isRecovered);
+    // The witness gets no evidence against the backup.
+    partition = replacePartition(partition, witness);
+    verifyAndChangeValue();
+
+    promiser.replaceDisk(backup);
+    partition = replacePartition(partition, absent);
+    promiser.start();
+    verifyNoLeader();
+    cluster.getNetwork().removePartition(partition);
+    verifyAndChangeValue();
+  }
+
+  /** The witness may still run, and would later accept a rollback of the confirmed disk. */
+  @Test
+  void refusesPlainConfirmationWithoutTheWitness() {
+    Partition partition = startOutage(3);
+    cluster.waitForResult(promiser.drainLeaderships());
+    promiser.kill();
+    replacePartition(partition, witness);
+    promiser.start();
+    cluster.waitUntil("a suspect replica", promiser::hasSuspectReplica);
+    promiser.confirmDisk();
+    verifyNoLeader();
+
+    promiser.confirmDiskAcceptingDataLoss();
+    verifyAndChangeValue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversFromTheLossOfWitnessAndArbiter(boolean isWitnessRestarted) {
+    Partition partition = startOutage(6);
+    witness.cutPower();
+    arbiter.cutPower();
+    cluster.getNetwork().removePartition(partition);
+    verifyNoLeader();
+    assertThat(promiser.hasSuspectReplica()).isTrue();
+
+    if (isWitnessRestarted) {
+      restartNode(absent, Fault.SIGKILL);
+      witness.start();
+    } else {
+      promiser.confirmDiskAcceptingDataLoss();
+    }
+    verifyAndChangeValue();
+  }
+
+  private void startCluster(int nodeCount, int shardCount, int replicaCount) {
+    ClusterConfiguration sized = ClusterConfiguration.DEFAULT.withSize(nodeCount, shardCount);
+    cluster =
+        new SimulatedCluster(
+            new Scheduler(1 + Long.getLong("simulation.seedOffset", 0), new Trace(null)),
+            new ClusterConfiguration(
+                sized.loopCounts(),
+                shardCount,
+                replicaCount,
+                sized.networkLatency(),
+                sized.diskLatency(),
+                sized.rowCacheBytes(),
+                sized.tuning()));
+    for (int index = 0; index < nodeCount; index++) {
+      cluster.setZone(cluster.getNodes().get(index), "zone" + index % 3);
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    CompletableFuture<Long> _ = cluster.initializeCluster();
+    cluster.waitUntilHealthy();
+    ClusterMap map = cluster.findLatestMap().orElseThrow();
+    List<SimulatedNode> members =
+        map.getShard(1).replicas().stream()
+            .map(endpoint -> cluster.getNodes().get(map.getHost(endpoint).nodeId() - 1))
+            .toList();
+    absent = members.get(0);
+    promiser = members.get(1);
+    witness = members.get(2);
+    arbiter =
+        listZone(promiser).stream().filter(node -> !node.equals(promiser)).findFirst().orElse(null);
+  }
+
+  private Partition startOutage(int nodeCount) {
+    startCluster(nodeCount, 1, 3);
+    Partition partition = isolateNodes(listZone(absent));
+    verifyAndChangeValue();
+    advanceTime(PROMISE_PERIOD);
+    return partition;
+  }
+
+  private void restartNode(SimulatedNode node, Fault fault) {
+    switch (fault) {
+      case SIGTERM -> {
+        cluster.waitForResult(node.drainLeaderships());
+        node.kill();
+      }
+      case SIGKILL -> node.kill();
+      case POWER_LOSS -> node.cutPower();
+      case LONG_PAUSE -> node.pause(LONG_PAUSE);
+    }
+    advanceTime(LONG_PAUSE.plusMillis(100));
+    node.start();
+  }
+
+  private List<SimulatedNode> listZone(SimulatedNode member) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.getConfig().zone().equals(member.getConfig().zone()))
+        .toList();
+  }
+
+  private FrameRule holdTicketRequests(SimulatedNode node) {
+    return cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.source().equals(node.getMachine())
+                    && frame.isRequest(Request.UpdateTicket.class));
+  }
+
+  /** Isolates the zone of {@code node} in place of the one that {@code partition} isolates. */
+  private Partition replacePartition(Partition partition, SimulatedNode node) {
+    cluster.getNetwork().removePartition(partition);
+    return isolateNodes(listZone(node));
+  }
+
+  private Partition isolateNodes(List<SimulatedNode> nodes) {
+    return separateNodes(
+        nodes, cluster.getNodes().stream().filter(node -> !nodes.contains(node)).toList());
+  }
+
+  private Partition separateNodes(List<SimulatedNode> firstSide, List<SimulatedNode> secondSide) {
+    Partition partition =
+        new Partition(
+            firstSide.stream().map(SimulatedNode::getMachine).toList(),
+            secondSide.stream().map(SimulatedNode::getMachine).toList(),
+            true,
+            true);
+    cluster.getNetwork().addPartition(partition);
+    return partition;
+  }
+
+  /** Requires that shard 1 stays without a leader, once a deposed one has stepped down. */
+  private void verifyNoLeader() {
+    advanceTime(PROMISE_PERIOD);
+    for (int index = 0; index < 100; index++) {
+      advanceTime(RECOVERY_LIMIT.dividedBy(100));
+      assertThat(cluster.findLeader(1)).isEmpty();
+    }
+  }
+
+  /** Uses a new session, which has no token that would hide a lost commit behind a timeout. */
+  private void verifyAndChangeValue() {
+    trackedValue.verifyAndChangeValue(
+        cluster, cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT)));
+  }
+
+  private void advanceTime(Duration duration) {
+    cluster.getScheduler().advanceTime(duration);
+  }
+}
