@@ -149,6 +149,15 @@ class OutageIsolationTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void selectsAShardThatHasJustRepliedForAnEarlyId() {
+    serveFirstShard();
+    getResult(database.beginTransaction().getAsync(KEY_1));
+
+    assertThat(Stream.generate(database::beginTransaction).limit(20).map(this::findHomeShardId))
+        .containsOnly(1);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "on the event loop, an early id can select a shard in an undetected outage",
       withExceptions = AssertionError.class)

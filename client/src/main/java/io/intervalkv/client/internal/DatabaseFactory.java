@@ -61,17 +61,8 @@ public final class DatabaseFactory {
 
   private static LoopAccess createWatchedAccess(NettyEventLoop loop) {
     return new LoopAccess(
-        new LoopAccess.BlockingRunner() {
-          @Override
-          public CompletableFuture<?> runUntilComplete(Supplier<CompletableFuture<?>> submission) {
-            return loop.getSessionLoop().runUntilComplete(submission);
-          }
-
-          @Override
-          public boolean tryStartVirtualThread(Runnable task) {
-            return loop.getSessionLoop().tryStartVirtualThread(task);
-          }
-        },
+        loop.getSessionLoop()::runUntilComplete,
+        loop.getSessionLoop()::tryStartVirtualThread,
         loop.getRole(),
         createCounterSource(loop),
         loop::close,
@@ -100,6 +91,7 @@ public final class DatabaseFactory {
     LoopAccess access =
         new LoopAccess(
             /* blockingRunner= */ null,
+            /* virtualThreadStarter= */ task -> false,
             connector.getRole(),
             createCounterSource(connector),
             () -> {},

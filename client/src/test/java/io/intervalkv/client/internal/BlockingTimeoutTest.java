@@ -81,6 +81,7 @@ class BlockingTimeoutTest {
     LoopAccess access =
         new LoopAccess(
             Supplier::get,
+            /* virtualThreadStarter= */ task -> false,
             cluster.getRole(),
             () -> new NetworkCounters(0, 0),
             () -> {},

@@ -1,14 +1,16 @@
 package io.intervalkv.client.internal.future;
 
 import io.intervalkv.transport.netty.SessionIoLoop;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,8 @@ public final class LoopWatchdog {
   /** A busy loop is runnable too, so only a probe task reveals a busy wait. */
   private static final int SAMPLES_PER_PROBE = 8;
 
+  private static final int MIN_CALLS_PER_SWEEP = 8;
+
   /** How long the loop gets to resume before more calls fail. */
   private static final long RESUME_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -51,11 +55,11 @@ public final class LoopWatchdog {
 
   private final SessionIoLoop loop;
 
-  /** Guards {@link #calls} and {@link #sweepSize}. */
-  private final PollingLock callLock = new PollingLock();
+  /** Has no lock, for which the loop could wait behind a virtual thread without a carrier. */
+  private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
 
-  private final List<Call> calls = new ArrayList<>();
-  private int sweepSize;
+  private final AtomicInteger callsUntilSweep = new AtomicInteger();
+  private volatile int sweepCallCount = MIN_CALLS_PER_SWEEP;
   private long sampleCount;
   private boolean isProbePending;
   private long blockedMillis;
@@ -81,26 +85,19 @@ public final class LoopWatchdog {
 
   /** Completed calls are removed in batches, which is cheaper than a callback on each. */
   public void addCall(CompletableFuture<?> result, @Nullable CommitGate gate) {
-    callLock.runLocked(
-        () -> {
-          if (calls.size() >= sweepSize) {
-            removeCompletedCalls();
-          }
-          calls.add(new Call(result, gate, loop.inEventLoop()));
-        });
+    if (callsUntilSweep.decrementAndGet() <= 0) {
+      // The previous interval keeps other threads from repeating this sweep meanwhile.
+      callsUntilSweep.set(sweepCallCount);
+      calls.removeIf(call -> call.result().isDone());
+      sweepCallCount = MIN_CALLS_PER_SWEEP + calls.size();
+      callsUntilSweep.set(sweepCallCount);
+    }
+    calls.add(new Call(result, gate, loop.inEventLoop()));
   }
 
   private List<Call> listOpenCalls() {
-    return callLock.callLocked(
-        () -> {
-          removeCompletedCalls();
-          return List.copyOf(calls);
-        });
-  }
-
-  private void removeCompletedCalls() {
     calls.removeIf(call -> call.result().isDone());
-    sweepSize = 2 * calls.size() + 8;
+    return List.copyOf(calls);
   }
 
   private static void sampleLoops() {
@@ -203,9 +200,7 @@ public final class LoopWatchdog {
         Arrays.stream(stackTrace)
             .filter(frame -> !JDK_CLASS_NAME.matcher(frame.getClassName()).matches())
             .toList();
-    if (frames.isEmpty()
-        || frames.get(0).getClassName().equals(PollingLock.class.getName())
-        || (!isParked && isLibraryFrame(frames.get(0)))) {
+    if (frames.isEmpty() || (!isParked && isLibraryFrame(frames.get(0)))) {
       return null;
     }
     StackTraceElement caller =

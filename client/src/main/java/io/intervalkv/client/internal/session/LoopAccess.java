@@ -4,6 +4,7 @@ import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.internal.future.FutureRuntime;
 import io.intervalkv.protocol.cluster.AccessRole;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blockingRunner null if blocking calls are refused; otherwise the loop's monotonic clock
  *     must be thread-safe
+ * @param virtualThreadStarter see {@link
+ *     io.intervalkv.transport.netty.SessionIoLoop#tryStartVirtualThread}
  * @param role see {@link io.intervalkv.transport.Connector#getRole}
  * @param releaseLoop runs when the session closes
  */
 public record LoopAccess(
     @Nullable BlockingRunner blockingRunner,
+    Predicate<Runnable> virtualThreadStarter,
     AccessRole role,
     Supplier<NetworkCounters> counterSource,
     Runnable releaseLoop,
@@ -24,10 +28,5 @@ public record LoopAccess(
   /** See {@link io.intervalkv.transport.netty.SessionIoLoop#runUntilComplete}. */
   public interface BlockingRunner {
     CompletableFuture<?> runUntilComplete(Supplier<CompletableFuture<?>> submission);
-
-    /** See {@link io.intervalkv.transport.netty.SessionIoLoop#tryStartVirtualThread}. */
-    default boolean tryStartVirtualThread(Runnable task) {
-      return false;
-    }
   }
 }

@@ -115,13 +115,22 @@ public final class Session extends SessionLoop {
     return findShardId(key.getHashPosition());
   }
 
-  /** Returns a random hash position, if possible in a shard without a known outage. */
+  /**
+   * Returns a random hash position, if possible in a shard that has just replied, and otherwise in
+   * one without a known outage.
+   */
   public int selectHomePosition() {
     int position = getLoop().getRandom().nextInt();
-    for (int count = 1; count < MAX_HOME_DRAW_COUNT && hasOutage(findShardId(position)); count++) {
-      position = getLoop().getRandom().nextInt();
+    for (int count = 1; count < MAX_HOME_DRAW_COUNT && !isAnswering(position); count++) {
+      int candidate = getLoop().getRandom().nextInt();
+      position = isAnswering(candidate) || hasOutage(findShardId(position)) ? candidate : position;
     }
     return position;
+  }
+
+  private boolean isAnswering(int hashPosition) {
+    int shardId = findShardId(hashPosition);
+    return getRouter().hasRecentReply(shardId) && !hasOutage(shardId);
   }
 
   public boolean hasOutage(int shardId) {

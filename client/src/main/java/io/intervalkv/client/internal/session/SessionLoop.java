@@ -39,10 +39,7 @@ abstract class SessionLoop {
     this.loop = loop;
     this.access = access;
     this.router = router;
-    LoopAccess.BlockingRunner runner = access.blockingRunner();
-    this.limiter =
-        new TransactionLimiter(
-            loop, maxHeapBytes, task -> runner != null && runner.tryStartVirtualThread(task));
+    this.limiter = new TransactionLimiter(loop, maxHeapBytes, access.virtualThreadStarter());
   }
 
   public long getNowNanos() {
