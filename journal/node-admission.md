@@ -133,5 +133,12 @@ took 21, 62, 154 and 254 ms, but a sample of 1 to 4 ms directly after each ended
 
 A CPU clock shows only a loop's own stalls, and not on every host. The burst after a stall of the clients, of the network or of another leader looked like an overload.
 But such a burst follows a gap of the same size. So each controller compares the mean request rate of the last 400 ms with the highest one that its resource has recently served without a backlog,
-and counts no delay unless the load exceeds that by an eighth. That also ends a throttling which has cut the load below the proven rate without shortening the delay.
-A queue of three times the target that stands for 500 ms resets the proven rate, because the capacity may have fallen. A shorter standing queue no longer throttles.
+and holds its target only while the load exceeds that by an eighth. Otherwise it tolerates three times the delay, and starts only if such a queue stands for 500 ms.
+
+**Wrong guess: a standing queue disproves the rate.** The first version then reset it, and learned none while it had a threshold. A leader that had taken over had no proven rate either. Both kept the strict
+target for as long as they throttled. On 90 servers with one zone down, 2 to 4% of the transactions were refused for 30 s, and this is the suspected cause: the run did not record the causes, and
+three simulated nodes with one down and stalls of up to 120 ms did not throttle at all. The rate is now learned whenever the delay is at its target. **That change is not measured on those servers.**
+
+A period with fewer than 8 requests had counted as starved, which lowers the threshold. With saturated links at 900 transactions a second, the log's delay then stayed at 300 ms, and 1 of 20 seeds recovered late. Now none does.
+
+`bench reservation --nodes 9 --shards 30 --fault stalls --round-trip-ms 1.5 --blocking --proxy --no-hints --rate 9000 --sessions 120`, one run of 30 s on 32 quiet cores with `ce4a4646`: no refusal, commit p99 18 ms, end-to-end p99 45 ms.

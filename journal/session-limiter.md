@@ -76,9 +76,21 @@ A limit on the waiting calls replaced the limit on the rate of starts. With as m
 Calls move through the window in convoys, and a target of 16 ms left the session 15% idle; it is 24 ms now.
 On 90 servers, a leader that was slow for a second after a takeover made most transactions fail. So a call that waits for only some shards is served if its turn comes within 930 ms.
 
+## Waiters are not refused, new calls are
+
+On 32 quiet cores, `ce4a4646` committed 83 to 2,100 a second during a burst from 20,000 to 120,000/s of 800 blocking sessions, and 22,000 to 48,000 during one from 40,000 to 240,000/s of 8 asynchronous ones (one run each).
+Each session refused its few waiters after 77 ms and replaced them, so 40,000 calls a second ran their body for nothing. That kept the machine saturated, so the proxy's threshold never fell.
+A bounded number of waiters now stays for up to 930 ms, and only new calls are refused. The 200 sessions on 4 cores then committed 2,428, 1,207, 1,169, 2,624, 5,481, 12,716, 13,644, 13,617, 12,506 and 9,391 in the seconds of a burst to 30,000/s.
+The first four seconds go to the backlog of the first second, to the compiler and to the collector.
+
+A session refuses without the keys only if three quarters of its attempts need a throttled shard. Otherwise a few waiters for one slow leader would close the start queue for all calls.
+
+Plain reads with 55% of the client CPU that 9,000/s need, on 1 million keys, one run: 4,900 commits/s, a commit p50 of 25 ms, and 2.7% conflict aborts. Before, such a client committed under 500 a second.
+
 ## Not built
 
-- The gateway keeps its own bound on calls and its pacing of refusals, in front of the sessions' limiters. It sets no HTTP/2 stream limit.
+- The gateway keeps its bound on calls, its pacing of refusals and its tracking of outages, [beside the limit of streams](bugs/refused-calls-fill-gateway.md).
+- An always active slow start of the running calls would bound the flood of the first 100 ms. To matter for 800 sessions, it would have to start at about 8 calls, and so delay every small burst.
 
 ## Cost
 

@@ -43,6 +43,16 @@ class StalledHostsTest {
     assertNoThrottling(load.runPhase(RATE, 8));
   }
 
+  /** No clock of a node shows this pause, whose backlog arrives as one burst. */
+  @Test
+  void doesNotThrottleTheBurstAfterAPauseOfAllClients() {
+    load.runPhase(RATE, 1);
+
+    load.getClient().getLoop().pause(Duration.ofMillis(120));
+
+    assertNoThrottling(load.runPhase(RATE, 1));
+  }
+
   @Test
   void doesNotThrottleAfterTheLatencyOfAllDisksRises() {
     cluster.getNodes().forEach(node -> node.getMachine().setDiskLatencyNanos(60_000_000));

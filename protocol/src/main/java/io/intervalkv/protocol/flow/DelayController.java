@@ -39,27 +39,31 @@ public final class DelayController {
   }
 
   /**
-   * Reports the delay at the end of a period. A delay counts only while the load exceeds the {@link
-   * ProvenRate}, so no threshold turns away a load that the resource has just served.
+   * Reports the delay at the end of a period. The target applies only while the load exceeds the
+   * {@link ProvenRate}. Otherwise the resource has become slower, mostly by stalls that throttling
+   * cannot shorten, and a much longer queue is the lesser harm.
    *
-   * @param isGrowing whether the queue grows beyond what stalls explain; it starts the throttling
-   * @param isStanding whether the queue does not drain; it also disproves the proven rate
+   * @param toleratedRatio the length of the queue relative to what is tolerated in that case
+   * @param isGrowing whether the queue grows beyond what stalls explain
+   * @param isStanding whether the queue does not drain
    */
   public void addSample(
-      long delayNanos, IterationSampler.Sample sample, boolean isGrowing, boolean isStanding) {
+      long delayNanos,
+      double toleratedRatio,
+      IterationSampler.Sample sample,
+      boolean isGrowing,
+      boolean isStanding) {
     int minPriority = sample.minPriority();
     minLevel = minPriority == 0 ? minLevel : (double) minPriority / Priorities.SCALE;
     boolean isEffective = level >= minLevel - INEFFECTIVE_LEVEL_DISTANCE && level > 0;
-    provenRate.addSample(
-        sample.requestCount(), sample.intervalNanos(), delayNanos <= targetNanos && level == 0);
-    if (isStanding) {
-      provenRate.resetRate();
-    }
+    provenRate.addSample(sample.requestCount(), sample.intervalNanos(), delayNanos <= targetNanos);
+    boolean isLoadHigher = provenRate.isExceeded();
     double ratio =
-        provenRate.isExceeded() ? Math.min((double) delayNanos / targetNanos, MAX_DELAY_RATIO) : 0;
+        Math.min(
+            isLoadHigher ? (double) delayNanos / targetNanos : toleratedRatio, MAX_DELAY_RATIO);
     double periodRatio = Math.min((double) sample.elapsedNanos() / targetNanos, MAX_DELAY_RATIO);
     if (ratio > 1 && !isEffective) {
-      if (isGrowing || isStanding) {
+      if ((isGrowing && isLoadHigher) || isStanding) {
         level = minLevel;
         previousRatio = 1;
       } else {

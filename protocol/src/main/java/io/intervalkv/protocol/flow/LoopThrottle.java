@@ -8,9 +8,11 @@ public final class LoopThrottle {
       new SaturationDetector(
           FlowControlSettings.DEFAULT.loopDelayNanos(), /* stepDurationNanos= */ 0);
   private final DelayController controller;
+  private final long toleratedNanos;
 
   public LoopThrottle(long targetNanos) {
     controller = new DelayController(targetNanos);
+    toleratedNanos = SaturationDetector.STANDING_DELAY_FACTOR * targetNanos;
   }
 
   public int getThreshold() {
@@ -29,6 +31,7 @@ public final class LoopThrottle {
     detector.addSample(delayNanos, stallNanos, sample.elapsedNanos());
     controller.addSample(
         delayNanos,
+        (double) delayNanos / toleratedNanos,
         sample,
         /* isGrowing= */ detector.hasSustainedGrowth()
             || (detector.hasGrown() && getThreshold() > 0),

@@ -18,7 +18,7 @@ public final class ProvenRate {
 
   /**
    * @param intervalNanos the time since the previous sample, including any idle time
-   * @param isServed whether the resource has neither a backlog nor requests that it turns away
+   * @param isServed whether the resource has no backlog
    */
   public void addSample(int requestCount, long intervalNanos, boolean isServed) {
     double rate = (double) requestCount / Math.max(1, intervalNanos);
@@ -29,11 +29,6 @@ public final class ProvenRate {
     if (isServed) {
       provenRate = Math.max(provenRate, meanRate);
     }
-  }
-
-  /** Reports a backlog that does not drain, which shows that the capacity has fallen. */
-  public void resetRate() {
-    provenRate = 0;
   }
 
   /** Returns whether the load can be the cause of a backlog. */

@@ -20,7 +20,7 @@ public final class SaturationDetector {
   private static final int FAST_GROWTH_FACTOR = 2;
 
   /** A shorter queue costs less latency than throttling, and gives larger batches. */
-  private static final int STANDING_DELAY_FACTOR = 3;
+  static final int STANDING_DELAY_FACTOR = 3;
 
   private static final long MAX_STANDING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

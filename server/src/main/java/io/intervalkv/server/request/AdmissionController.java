@@ -28,6 +28,12 @@ final class AdmissionController {
   /** The log's controller sees only the delay above this, so that it reacts within its target. */
   private static final long IGNORED_LOG_DELAY_NANOS = SETTINGS.logDelayNanos() * 2 / 3;
 
+  /** With two replicas left, each stall of either one delays the log. */
+  private static final long TOLERATED_LOG_DELAY_NANOS = 3 * SETTINGS.logDelayNanos();
+
+  /** Stays below the count at which reads are refused, which is twice the target. */
+  private static final double TOLERATED_COUNT_FACTOR = 1.75;
+
   /** The estimate of the log's delay takes this long to follow a step of its latency. */
   private static final long LOG_STEP_NANOS = 2 * SETTINGS.logDelayNanos();
 
@@ -146,6 +152,9 @@ final class AdmissionController {
     boolean isLogSaturated = logDetector.hasSustainedGrowth() && logDetector.hasDoubled();
     logController.addSample(
         Math.max(0, logDelayNanos - IGNORED_LOG_DELAY_NANOS),
+        Math.max(
+            (double) logDelayNanos / TOLERATED_LOG_DELAY_NANOS,
+            runningCount / (TOLERATED_COUNT_FACTOR * targetRunningCount)),
         sample,
         isLogSaturated,
         (isLogSaturated && logDetector.isStanding()) || runningCount > targetRunningCount);
