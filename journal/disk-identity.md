@@ -47,7 +47,7 @@ most false confirmations. A loop now publishes none before all its replicas are 
 | A dead voter of a joint membership | Waits. It and one rolled-back disk may have committed under the old or the new voters |
 | The longest log belongs to a replica without a usable state | No wait: it leads until [another voter holds that log](admission-liveness.md) |
 | A voter needs a snapshot | No wait, by the promise of step 4 |
-| 3 replicas, one dead, and the leader survives the other's restart | Waits. The two others may have elected a leader and committed behind its back; only clocks could exclude that |
+| 3 replicas, one dead, and the leader survives the other's restart | Waits, unless the other has [promised](restart-during-outage.md) not to commit behind its back |
 | 5 replicas, all restart, one stays dead | Waits. It and two rolled-back disks are a majority |
 
 ## Wrong guesses
