@@ -92,11 +92,37 @@ each of about ten stages waits for at least one miss, also on the tables' own he
 | Applying entries, on three replicas | 21 | 22 |
 | Everything else | 90 | 78 |
 
+## Smaller tables, and one prefetcher per loop
+
+The method was one run of three nodes with one loop each and different builds: 15 shards, plain reads, 7,000/s, so each loop led 5 shards with 17,500 participants a second, as at the customer's peak.
+The figures are the profile's µs per commit in a leader's own work, from decoding a request to encoding its reply. Equal nodes differed by 2%. Each comparison is a single run on a busy machine.
+
+| Change | Prefetch | Other stages | Sum |
+|---|---:|---:|---:|
+| Before | 23.6 | 48.0 | 71.6 |
+| `BucketMap` follows its size, and removes by identity. Range slots exist only after a scan. A decision needs no `Accept`. One prefetcher serves all shards. Sweeps skip attempts that are not due | 14.7 | 41.9 | 56.6 |
+| The same build in a second run | 15.0 | 43.3 | 58.3 |
+| Also one class for decoded lists, one clock check per event, and new objects instead of reused ones | 15.2 | 39.0 | 54.2 |
+
+A store of a new object into an old one costs G1 a fence and a card's refinement, which is why an encoder is now allocated instead of reused. The parts of each row were not measured apart.
+
+Three alternating runs on a quiet 32-core machine confirm a part of it. At 40,000/s with plain reads, the servers' whole CPU per commit was 156.5, 150.7 and 158.6 µs before, and 154.2, 142.2 and 148.6 after.
+
+| Tried and dropped | Result |
+|---|---|
+| Batches of 96 requests instead of 32; also served by type | 56.2 against 56.6; 53.3 against 54.2 |
+| The parallel collector; the compiler's default inlining limits | 68.1 and 70.4 against 73.5. Neither was adopted, because their effects on pauses and on the warm-up were not measured again |
+| A first stage that loads the small tables' buckets, and a prefetch of each chunk's connection, with 2,000 sessions | 42.0 and 39.0 against 39.0, at 4 keys per transaction |
+| Encoding a read's reply at its arrival (counted, not built) | It loads 15 cache lines instead of 14 for a claimed key |
+
+**The leader's work is not halved.** A profile at full scale had 178 µs per commit on a leader's two loops, or 0.9 cores. About 90 were its own work, in stages of 1 to 4 µs each, and about 16 were spent on the
+objects of 2,000 connections. The cost probably follows the wake-ups more than the requests: at 5,000/s with many sessions the same build took 83 µs instead of 56, and its apply stage grew by the same factor.
+
+One run with a slow proxy found a cost that grew with the sessions: `ReplyBacklog` summed the bytes of all backlogged connections for each request, which took a quarter of that loop. It now counts at most once per millisecond.
+
 ## Still not built
 
-| Idea | Expected gain, estimated from that profile |
+| Idea | Expected gain, estimated from the profiles |
 |---|---|
 | Key states, attempts and intent owners in arrays of primitives, and requests validated in their frames | 10 to 15 µs. Every rule of the validator and of the intents would change, and a stale handle is a wrong answer |
 | Votes copied from the request's bytes | Under 2 µs: encoding all commands took 3 µs before reads were deferred. It needs the frame to outlive a queued request |
-| One prefetch for all shards of a loop | 3 to 5 µs |
-| One class for decoded lists | 1 of the 4 µs in interface calls |

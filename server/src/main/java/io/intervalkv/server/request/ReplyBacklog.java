@@ -23,10 +23,21 @@ final class ReplyBacklog {
   /** After this many, it is closed if the loop's replies exceed {@link #maxBytes}. */
   private static final int MAX_STALLED_CHECK_COUNT = 30;
 
+  /** How long {@link #estimatedBytes} may refuse requests although the replies have drained. */
+  private static final long RECOUNT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final EventLoop loop;
   private final long maxBytes;
   private final Map<ClientConnection, Progress> progressByConnection = new LinkedHashMap<>();
   private boolean isCheckScheduled;
+
+  /**
+   * The tracked bytes at the last count, plus those added since. A proxy that reads slowly has
+   * thousands of tracked connections, so a count for each request would stall the loop.
+   */
+  private long estimatedBytes;
+
+  private long nextCountNanos = Long.MIN_VALUE;
 
   /** Whether a reply has waited for the memory of stalled connections since the last check. */
   private boolean isBlockedByStalls;
@@ -57,8 +68,11 @@ final class ReplyBacklog {
       // A new entry cannot count as stalled at the next check, which may follow at once.
       progress.undrainedBytes = queuedBytes + 1;
       progressByConnection.put(connection, progress);
+      estimatedBytes += queuedBytes;
     } else {
       progress.undrainedBytes += queuedBytes - previousBytes;
+      // The estimate may lack the bytes that were added below MIN_TRACKED_BYTES.
+      estimatedBytes += queuedBytes - (previousBytes < MIN_TRACKED_BYTES ? 0 : previousBytes);
     }
     scheduleCheck();
   }
@@ -69,7 +83,7 @@ final class ReplyBacklog {
         || sumQueuedBytes(progress -> progress.stalledCheckCount == 0) >= maxBytes) {
       return false;
     }
-    boolean isOverflowing = isOverflowing();
+    boolean isOverflowing = sumQueuedBytes(_ -> true) >= 2 * maxBytes;
     isBlockedByStalls |= isOverflowing;
     return !isOverflowing;
   }
@@ -79,11 +93,14 @@ final class ReplyBacklog {
    * wait for capacity, so many connections could otherwise exceed the bound together.
    */
   boolean isOverflowing(ClientConnection connection) {
-    return connection.getQueuedBytes() >= MIN_TRACKED_BYTES && isOverflowing();
-  }
-
-  private boolean isOverflowing() {
-    return sumQueuedBytes(_ -> true) >= 2 * maxBytes;
+    if (connection.getQueuedBytes() < MIN_TRACKED_BYTES) {
+      return false;
+    }
+    if (estimatedBytes >= 2 * maxBytes && loop.getMonotonicNanos() >= nextCountNanos) {
+      nextCountNanos = loop.getMonotonicNanos() + RECOUNT_INTERVAL_NANOS;
+      estimatedBytes = sumQueuedBytes(_ -> true);
+    }
+    return estimatedBytes >= 2 * maxBytes;
   }
 
   private long sumQueuedBytes(Predicate<Progress> filter) {
