@@ -1,5 +1,6 @@
 package io.intervalkv.cli.server;
 
+import io.intervalkv.server.runtime.OutageMarker;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.cli.monitoring.MonitoringServer;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -64,7 +65,10 @@ public final class ServerCommand implements Callable<Integer> {
       printSettings(options, config);
       return ExitCode.SUCCESS;
     }
-    if (options.warmupSeconds > 0) {
+    if (options.warmupSeconds > 0 && OutageMarker.isPresent(dataDirectory)) {
+      LoggerFactory.getLogger(ServerCommand.class)
+          .info("Skipping the warm-up, because shards have no majority without this node");
+    } else if (options.warmupSeconds > 0) {
       ServerWarmup.runWarmup(
           Duration.ofSeconds(options.warmupSeconds),
           listenAddress.port(),

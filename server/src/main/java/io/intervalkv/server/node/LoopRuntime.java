@@ -526,6 +526,11 @@ final class LoopRuntime
   }
 
   @Override
+  public void reportPromiseState(boolean hasPromise) {
+    node.hasPromiseByEndpoint.put(endpoint, hasPromise);
+  }
+
+  @Override
   public void reportOldDisk() {
     node.reportOldDisk();
   }

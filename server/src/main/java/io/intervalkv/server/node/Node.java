@@ -1,5 +1,7 @@
 package io.intervalkv.server.node;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -52,6 +54,9 @@ public final class Node {
 
   /** The maximum of all loops, because the loop that a client asks may have no data replica. */
   final AtomicLong minPreferredVersion = new AtomicLong();
+
+  /** Whether a replica of each started loop has a witness, by endpoint. */
+  final Map<Integer, Boolean> hasPromiseByEndpoint = new ConcurrentHashMap<>();
 
   final RoundClock roundClock = new RoundClock();
 
@@ -255,6 +260,14 @@ public final class Node {
    */
   public void confirmDisk(boolean isDataLossAccepted) {
     loops.forEach(loop -> loop.getEventLoop().execute(() -> loop.confirmDisk(isDataLossAccepted)));
+  }
+
+  /**
+   * Returns whether any replica has promised its vote, because another member is unreachable. It is
+   * empty until a loop has started. May be called on any thread.
+   */
+  public Optional<Boolean> findPromiseState() {
+    return hasPromiseByEndpoint.values().stream().reduce(Boolean::logicalOr);
   }
 
   /** Tells all loops that the log of one of them is old. May be called on any thread. */

@@ -53,6 +53,9 @@ public final class RestartCheck {
     /** Removes {@code shardId} from the lost shards of the node record. */
     void completeRecovery(int shardId, Runnable onDurable);
 
+    /** Reports whether any replica of the loop has a witness. */
+    void reportPromiseState(boolean hasPromise);
+
     /** Calls {@link RestartCheck#markReplicasSuspect} on each loop of the node. */
     void reportOldDisk();
   }
@@ -425,6 +428,7 @@ public final class RestartCheck {
         state.confirmedPositions().put(witness.peer.getEndpoint(), witness.confirmedPosition);
       }
     }
+    host.reportPromiseState(!state.witnessIdsByShardId().isEmpty());
     log.saveCheckState(state.encodeToBytes());
   }
 }

@@ -86,9 +86,15 @@ final class NodeRun {
    * returns the first error.
    */
   Optional<Throwable> awaitTermination(DataDirectory directory) {
+    OutageMarker marker = new OutageMarker(directory::openNodeDirectory);
+    Node node = Objects.requireNonNull(startedNode);
     try {
       while (!stopSignal.awaitStop(IDENTITY_CHECK_INTERVAL)) {
         directory.verifyIdentity();
+        node.findPromiseState().ifPresent(marker::setPresent);
+      }
+      if (stopSignal.getFailure().isEmpty()) {
+        node.findPromiseState().ifPresent(marker::setPresent);
       }
     } catch (InterruptedException | NodeStartupException | StorageIoException exception) {
       stopSignal.reportFailure(exception);

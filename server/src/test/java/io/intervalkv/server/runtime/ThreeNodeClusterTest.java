@@ -108,8 +108,11 @@ class ThreeNodeClusterTest {
     cluster.stopNodes(1);
     // Node 2 is the witness of this clean stop, so the restart needs no confirmation.
     cluster.stopNodes(3);
+    assertThat(OutageMarker.isPresent(cluster.getDirectory(1))).isFalse();
+    assertThat(OutageMarker.isPresent(cluster.getDirectory(3))).isTrue();
     cluster.startNodes(3);
     verifyValues();
+    waitUntil(() -> !OutageMarker.isPresent(cluster.getDirectory(3)));
   }
 
   @Test
