@@ -60,16 +60,16 @@ final class PromiseModel {
    * @param isIntact whether its disk has all that its member acknowledged, and is the only one
    * @param promiseIndex the promise that its disk records
    */
-  private record Process(
+  private record NodeProcess(
       int member, int logLength, int predecessor, boolean isIntact, int promiseIndex) {
-    static final Process ENDED = new Process(NONE, 0, NONE, false, NONE);
+    static final NodeProcess ENDED = new NodeProcess(NONE, 0, NONE, false, NONE);
 
-    Process markFaulty() {
-      return new Process(member, logLength, predecessor, false, promiseIndex);
+    NodeProcess markFaulty() {
+      return new NodeProcess(member, logLength, predecessor, false, promiseIndex);
     }
 
-    Process withPromise(int index) {
-      return new Process(member, logLength, predecessor, isIntact, index);
+    NodeProcess withPromise(int index) {
+      return new NodeProcess(member, logLength, predecessor, isIntact, index);
     }
   }
 
@@ -92,8 +92,8 @@ final class PromiseModel {
    * @param admissions for each log length, the admitted process of each member
    */
   private record State(
-      List<Process> processes, List<Promise> promises, List<List<Integer>> admissions) {
-    State withProcess(int index, Process process) {
+      List<NodeProcess> processes, List<Promise> promises, List<List<Integer>> admissions) {
+    State withProcess(int index, NodeProcess process) {
       return new State(replaceElement(processes, index, process), promises, admissions);
     }
 
@@ -118,7 +118,7 @@ final class PromiseModel {
      * is a witness.
      */
     boolean isFaulty(int index) {
-      Process process = processes.get(index);
+      NodeProcess process = processes.get(index);
       return process.member != NONE
           && !process.isIntact
           && (!isAdmitted(index)
@@ -131,7 +131,7 @@ final class PromiseModel {
     }
 
     boolean isAdmitted(int index) {
-      Process process = processes.get(index);
+      NodeProcess process = processes.get(index);
       return process.member != NONE && getAdmitted(process.logLength, process.member) == index;
     }
   }
@@ -152,7 +152,7 @@ final class PromiseModel {
     List<Integer> members = IntStream.range(0, bounds.voterCount).boxed().toList();
     State initial =
         new State(
-            members.stream().map(member -> new Process(member, 0, NONE, true, NONE)).toList(),
+            members.stream().map(member -> new NodeProcess(member, 0, NONE, true, NONE)).toList(),
             List.of(),
             List.of(members));
     Map<State, Step> stepsByState = new HashMap<>(Map.of(initial, new Step(initial, "")));
@@ -240,19 +240,19 @@ final class PromiseModel {
   private static State appendEntry(State state, List<Integer> quorum) {
     int logLength = state.admissions.size();
     List<Integer> admitted = new ArrayList<>(state.admissions.getLast());
-    List<Process> processes = new ArrayList<>(state.processes);
+    List<NodeProcess> processes = new ArrayList<>(state.processes);
     for (int index : quorum) {
-      Process process = processes.get(index);
+      NodeProcess process = processes.get(index);
       boolean wasAdmitted = state.isAdmitted(index);
       if (wasAdmitted && admitted.get(process.member) != index) {
         // The log tells the process that it was replaced, and it exits.
-        processes.set(index, Process.ENDED);
+        processes.set(index, NodeProcess.ENDED);
       } else {
         admitted.set(process.member, index);
         processes.replaceAll(other -> other.member == process.member ? other.markFaulty() : other);
         processes.set(
             index,
-            new Process(
+            new NodeProcess(
                 process.member, logLength, NONE, true, wasAdmitted ? process.promiseIndex : NONE));
       }
     }
@@ -261,7 +261,7 @@ final class PromiseModel {
   }
 
   private static boolean isTrusted(State state, int logLength, int index) {
-    Process process = state.processes.get(index);
+    NodeProcess process = state.processes.get(index);
     int admitted = state.getAdmitted(logLength, process.member);
     return admitted == index || admitted == process.predecessor;
   }
@@ -302,16 +302,16 @@ final class PromiseModel {
   }
 
   private void visitFaults(State state, int index, BiConsumer<String, State> visitor) {
-    Process process = state.processes.get(index);
+    NodeProcess process = state.processes.get(index);
     if (listProcesses(state, process.member).count() > 1) {
-      visitor.accept("end " + index, state.withProcess(index, Process.ENDED));
+      visitor.accept("end " + index, state.withProcess(index, NodeProcess.ENDED));
     } else if (process.isIntact && !state.isAdmitted(index)) {
       int predecessor = state.getAdmitted(process.logLength, process.member);
       visitor.accept(
           "confirm " + index,
           state.withProcess(
               index,
-              new Process(
+              new NodeProcess(
                   process.member, process.logLength, predecessor, true, process.promiseIndex)));
     }
     int newIndex = state.processes.size();
@@ -332,7 +332,7 @@ final class PromiseModel {
           "restart " + index + " as " + newIndex,
           stopped.withProcess(
               newIndex,
-              new Process(
+              new NodeProcess(
                   process.member,
                   process.logLength,
                   NONE,
@@ -345,7 +345,7 @@ final class PromiseModel {
     State cloned = state.withProcess(index, process.markFaulty());
     // A copy without the record of a promise is the least restricted one.
     for (int logLength = 0; logLength <= process.logLength; logLength++) {
-      Process copy = new Process(process.member, logLength, NONE, false, NONE);
+      NodeProcess copy = new NodeProcess(process.member, logLength, NONE, false, NONE);
       String suffix = index + " as " + newIndex + " with length " + logLength;
       visitor.accept("roll back " + suffix, stopped.withProcess(newIndex, copy));
       visitor.accept("clone " + suffix, cloned.withProcess(newIndex, copy));
@@ -370,11 +370,11 @@ final class PromiseModel {
                       Status.HELD));
     }
     return new State(
-        replaceElement(state.processes, index, Process.ENDED), promises, state.admissions);
+        replaceElement(state.processes, index, NodeProcess.ENDED), promises, state.admissions);
   }
 
   private void visitPromiser(State state, int index, BiConsumer<String, State> visitor) {
-    Process process = state.processes.get(index);
+    NodeProcess process = state.processes.get(index);
     Promise current =
         process.promiseIndex == NONE ? null : state.promises.get(process.promiseIndex);
     if (current != null
@@ -464,7 +464,7 @@ final class PromiseModel {
     return status != Status.FENCED || !rules.contains(Rule.FENCE_PREVENTS_RELEASE);
   }
 
-  private static Stream<Process> listProcesses(State state, int member) {
+  private static Stream<NodeProcess> listProcesses(State state, int member) {
     return state.processes.stream().filter(process -> process.member == member);
   }
 

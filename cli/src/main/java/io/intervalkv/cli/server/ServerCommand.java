@@ -1,6 +1,5 @@
 package io.intervalkv.cli.server;
 
-import io.intervalkv.server.runtime.OutageMarker;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.cli.monitoring.MonitoringServer;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -9,6 +8,7 @@ import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.server.formation.ShardMemory;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.runtime.NodeServer;
+import io.intervalkv.server.runtime.OutageMarker;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.nio.file.Files;

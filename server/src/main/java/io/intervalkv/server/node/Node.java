@@ -1,7 +1,5 @@
 package io.intervalkv.server.node;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -30,9 +28,11 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
