@@ -85,7 +85,24 @@ The first four seconds go to the backlog of the first second, to the compiler an
 
 A session refuses without the keys only if three quarters of its attempts need a throttled shard. Otherwise a few waiters for one slow leader would close the start queue for all calls.
 
-Plain reads with 55% of the client CPU that 9,000/s need, on 1 million keys, one run: 4,900 commits/s, a commit p50 of 25 ms, and 2.7% conflict aborts. Before, such a client committed under 500 a second.
+Plain reads with 55% of the client CPU that 9,000/s need, on 1 million keys, one run: 4,900 commits/s, a commit p50 of 25 ms, and 2.7% conflict aborts. With the first window, a client on one core committed 34 of 6,000 a second.
+
+### Still open
+
+4 asynchronous sessions on 4 cores committed 7,234, 8,338, 12,613, 14,691, 20,253, 15,634, 17,962, 20,761, 21,659 and 21,124 in the seconds of a burst from 10,000 to 70,000/s (`be1a9165`, one run). So a long overload
+reaches the peak, and one of 5 s does not: the session waits for a second before it sheds, and the first overload deoptimizes its code.
+
+**800 blocking sessions on 9 busy cores collapsed once during their cold start at 12,000/s,** to about 400 commits a second for over 10 s, with a commit p50 of seconds. The slowest commits spent 832 ms in searches and
+465 ms before the proxy read them, and the generator paused for up to 590 ms. The suspect is a starved proxy, whose threshold follows its iterations and not the age of its input. Two later overloaded
+cold starts, with 440 and 600 sessions on 5 cores, committed 70% of their load and recovered, so the cause was not found.
+
+## The cost of an asynchronous session
+
+Its profile is still flat, and no method of the client has 3%. One item stood out: Netty freed its pool's chunk of 1 MiB after each large write, and then mapped and cleared a new one, for 4% of an overloaded process.
+A busy session now keeps one byte of that chunk. The gain was not timed.
+
+At a tenth of the limits and at the limits, these took at most about ten times as long: puts, adds, reads of own writes, concurrent and serial reads, reads for update, concurrent scans, and scans beside 8,000 buffered writes.
+Each scan still visits all keys of its transaction.
 
 ## Not built
 

@@ -35,6 +35,7 @@ A test that counts the refused streams, or their tasks on a loop, would prescrib
 | No limit | 821 to 4,049, beside up to 15,600 refusals |
 | 2,048 | 2,526 to 7,300 |
 | 256 | 7,205 to 9,025, and two seconds with 4,470 and 5,814 |
+| 512, with 16,000 offered | 2,907 to 5,389, and then 9,606 to 10,021 while its backlog drained at the same concurrency. The caller, with up to 120,000 waiting calls, is the suspect |
 
 The limit is 512, of which calls for an unavailable shard may take half. The backlog stays in the caller, and took over 8 s to drain, since that caller set no deadline.
 The pacer and the tracking of outages remain: the first covers many connections, and without the second an outage would fill the streams of each connection.
