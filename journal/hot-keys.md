@@ -403,3 +403,6 @@ The simulator reproduces the first load: a commit p50 of 17.7 ms, and 26 to 28 c
 
 Even transactions with two cold keys take 21 ms, the longer of the previous commit and their own reads. So **37 commits/s is the bound at this latency,** whichever transactions go first. A queue delay that grows with
 the key count gave 24 and 27/s: the first 100 waiters arrive before their session knows of the queue. Only shorter rounds help, and 40/s needs a commit p50 of about 11 ms with today's share of lost turns.
+
+Real processes still miss both limits. One run of the first load on 16 cores had a commit p50 of 16 ms, **24 commits/s of the hottest key, and an end-to-end p99 of 152 ms** for the requests that avoid overloaded keys, with no failure among them.
+Two runs on 8 cores, where the generator shed requests, had 26 and 21/s, and 204 and 301 ms.

@@ -85,3 +85,11 @@ A queue for range intents in the leader would be a second queueing mechanism. In
 | After | Under 625 each |
 
 On real nodes of a busy machine, in one run, 1, 10 and 100 consumers committed 103, 140 and 120 times a second, at 1.0 attempts per commit. One partition's head stays serial.
+
+## The escrow of a hot counter
+
+Each add and each decision visited all undecided adds of its counter, so the leader's time grew with the square of their number. The escrow now keeps their sums, and ordered multisets of their `lower` and of what
+their bounds allow. `CounterEscrowTest` compares it with all orders of the adds.
+
+Single runs of `bench hot-key --counters` on 8 cores: before, 20,000 adds/s kept the limits, and an offered 60,000/s committed 14,700. After, 40,000/s kept them with a p99 of 19 ms, and an offered 60,000/s committed 36,900, under
+a profiler and with a backlog in the client. The runs divided the cores differently, and 40,000/s was not run before.

@@ -199,3 +199,6 @@ A transaction that arrives just after a writer's read needs almost four rounds, 
 | A session predicts a release's writes from its booking | It would halve these aborts only because the benchmark runs both in one session |
 
 Real clients that lack CPU are a different failure. On one core, 80 blocking sessions committed 445 of 6,000/s, and a body waited 2.4 s for the CPU between its read and its commit. No lease covers that; the [session's limiter](session-limiter.md) has to prevent it.
+With that limiter, one run each: 0.6% aborts at 9,000/s on two cores, which committed 5,200/s; and 0.6% at 6,000/s on one core, which was still compiling and committed 340/s.
+
+Beside the simulated traffic of the 100 hottest keys at a commit p50 of 19 ms, all of 40 transactions that read 400 keys and wrote one committed, in at most two attempts: within 1.7 s with 10 keys per call, and 3.9 s with 4.
