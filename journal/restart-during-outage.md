@@ -23,7 +23,7 @@ with C, so B's memory no longer matters. A restarted B asks C to *fence* the ear
 | Each request to the arbiter has a lower bound of its clock | An arbiter that was [restored with its memory](memory-restore.md) has no peer connection to the requester, whose pings would show that |
 | A disk that is known to be old still waits | It would be safe, but an old disk must catch up before it votes |
 
-While all voters respond, there is no promise, frame, write or timer. A credential has two more bytes, and a tick looks up two peers per replica.
+While all voters respond, there is no promise, frame, write or timer. A credential has two more bytes, and a tick looks up two peers per replica; that cost was not measured.
 
 ## Options that were not built
 
@@ -46,6 +46,7 @@ While all voters respond, there is no promise, frame, write or timer. A credenti
 | 3 | 3 | 3 | 1 | 14.7 million | None |
 | 3 | 2 | 1 | 2 | 2.3 million | None |
 | 5 | 1 | 2 | 1 | 0.67 million | None |
+| 3 | 2 | 2 | 2 | Not finished in 10 minutes | |
 
 Without any one of its ten rules it finds a loss, in 6 to 10 steps. The build runs the first row, and those ten. `RandomFaultTest` runs the real Raft code with random promises, which adds terms, uncommitted admissions and moves.
 
@@ -60,6 +61,8 @@ Without any one of its ten rules it finds a loss, in 6 to 10 steps. The build ru
 - **"Any reachable witness will do."** 6 of 4,000 simulator seeds hung with a confirmed process whose witness was no voter any more, or had a disk that nobody could confirm; five of them with 5 replicas.
   `status` now offers `--accept-data-loss` whenever a majority without the witness waits for a promise.
 - An arbiter became the target of a move, and then failed together with the witness. The promise is now released once the map lists its arbiter as a member.
+- **"The admission is the slow part."** On real processes it took 0.8 s after the node listened, but the [warm-up](rolling-restart.md) before it took 15 s on a busy machine. A node with a promise now leaves
+  the file `outage`, and its next start omits the warm-up. So the second of three nodes that are stopped in turn also starts cold.
 
 ## Sequences that now wait
 
@@ -74,3 +77,30 @@ Each begins with A unreachable for over 0.5 s.
 
 These wait as before: a crash within about a second of A's failure; a crash in a zone with no other running node, unless a further zone has one; a crash of B together with its arbiter or with C's;
 a restart of B and C together; a second crash of B before its admission is committed.
+
+## Results
+
+Real processes with default flags but 2 loops and 1 GiB, 12 shards, one zone killed, and `verify --connect --rate 500` as the load. All runs passed, with no confirmation.
+The times run from the start of the JVM, or from SIGCONT, to the node's last admission. The machine has 32 cores, and was shared.
+
+| Nodes | Fault | Machine | Seconds |
+|---|---|---|---|
+| 3 | SIGTERM | 8 reserved cores | 3.0, 3.2, 3.8 |
+| 3 | SIGTERM | Load average 76 to 87 | 13.9, 8.8, 9.5; the last one after the load had ended |
+| 3 | SIGTERM, with the warm-up | Load average 74 to 83 | 20.4, 17.6, 16.5 |
+| 6 | SIGTERM | Load average 75 to 86 | 9.0, 3.4, 4.1 |
+| 6 | SIGKILL | 65 to 71 | 4.1, 4.0, 3.4 |
+| 6 | SIGSTOP for 3 s, then SIGKILL, in place of a power loss | 59 to 63 | 4.1, 3.3, 3.7; the last one as the load ended |
+| 6 | SIGSTOP for 7 s | 54 to 59 | 0.9, 0.8, 1.1 |
+
+In the run of 13.9 s, the event loops started after about 11 s. The first SIGTERM of each run followed the runbook, with a shell function in place of `ssh` and `systemctl`. Only the simulator has cut the power.
+
+One `verify --nodes 6` ran the three new faults. All shards served 4.7, 5.2, 1.5 and 4.7 s after SIGTERM, SIGKILL, a long pause and a clone's start. Its history had no violation, but the run failed, because
+its parser did not know a new backup format yet.
+
+| Check | Result |
+|---|---|
+| `RandomFaultTest` with promises, 30,000 seeds | Passed |
+| Simulator, seeds 2,100,000 to 2,103,999, half of them with outages | Passed |
+| The witness fences without the arbiter | 3 of the 18 cases of `RestartDuringOutageTest` fail |
+| A promiser counts without its witness | 3 of them fail, and 16 of 6,000 Raft seeds, but none of the 500 that the build runs |
