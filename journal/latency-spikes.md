@@ -56,3 +56,30 @@ The databases of a node compact their rows at 8 to 12 tables. With 8 for all, th
 
 Flushing half as often made the log release 8 segments at once, of which it kept 6. The others were deleted, discarded and filled with zeros again: a median of
 32 MB/s of discards on one machine, and 0.1 once it keeps 14.
+
+## Result on one machine
+
+The runs include the other changes of their commits. Hosts differ between the tables and, where stated, between rows.
+
+40,000/s for 40 s after a warm-up of 20 s, alternating on one quiet host:
+
+| Build | Server CPU per commit, µs | Of which compaction | Client CPU, µs | Commit p99, ms | Worst second, ms |
+|---|---|---|---|---|---|
+| `678d0f45` | 217, 206, 200 | 20, 13, 13 | 81, 83, 82 | 22, 15, 17 | 39, 26, 40 |
+| `d03b189e` | 121, 128, 124 | 0 | 67, 64, 66 | 15, 15, 15 | 16, 17, 16 |
+
+The ratio of the medians is 0.60. **That flatters the new build,** whose first compaction comes after these runs. At 48,000/s it cost 131 µs in the first 90 s and 147 in the next 90, of which
+compactions took 14. The release was not measured that late. The nodes had 16 cores, so they compiled [with traps](warm-up.md#a-takeover).
+
+| Offered | Build, host | Limits held | Commits/s | Commit p99, ms | End-to-end p99, ms | Failures | Server CPU, µs |
+|---|---|---|---|---|---|---|---|
+| 48,000/s for 180 s | `d03b189e`, the same | Yes | 47,996 | 16 | 46 | 0.006% | 139 |
+| 64,000/s for 60 s, `--skew 0` | The same | **No:** four seconds with steal | 64,003 | 54 | 134 | 0 | 136 |
+| 64,000/s for 180 s | `db975fbe`, another | **No** | 60,374 | 94 | 2,064 | 5.6% | 169 |
+
+In the last run the loops used 7 of 16 cores, so CPU is not the limit. Two others are:
+
+- **The disk.** The three logs write 5.6 KB per commit, or 360 MB/s, and the state about 200. In the worst seconds the device spent 92% of its time in flushes at 470 MB/s, and a sync took 30 to 160 ms.
+  Every run at 56,000/s or more that reached its compactions showed such stretches. A synthetic load of 570 MB/s for 100 s had a p99 of 1 to 8 ms on the quiet one, and 900 MB/s for 10 s never stalled. The cause inside the host is unknown.
+- **The hottest key,** by calculation: with 4 million keys and the default skew it is offered 130 writes/s at 64,000/s, and a commit takes 8 ms. The median second had an end-to-end p99 of 1.4 s,
+  against 31 ms without skew on the other host. That was not isolated.
