@@ -33,7 +33,7 @@ class RestartDuringOutageTest {
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(10);
   private static final Duration LONG_PAUSE = Duration.ofSeconds(6);
 
-  private enum Fault {
+  enum Fault {
     SIGTERM,
     SIGKILL,
     POWER_LOSS,
