@@ -52,6 +52,18 @@ against 610, 595 and 614. Its median was 8.0 against 7.5 ms, and its p99 11.6, 1
 Not measured by themselves: the `WriteBudget` for a node's own requests, one read of the clock per event, and `TCP_NOTSENT_LOWAT`. The last keeps a repair of one loop out of the kernel's buffer, where
 it would delay the entries and heartbeats of the others.
 
+## One idle client
+
+Clusters with 4 loops ran at once, and their clients alternated every 100 ms. The table has the median of a transaction of blind writes, in µs. The shared disk made all times long.
+
+| Run | 1 key: `678d0f45`; shared threads | 7 keys: the same |
+|---|---|---|
+| All syncs of an iteration complete together; four runs | 2,363; 2,439 and 2,142; 2,287 and 1,593; 1,556 and 3,386; 3,353 | 4,087; 4,079 and 3,288; 3,750 and 2,311; 2,441 and 5,214; 5,301 |
+| **A leader with short rounds starts and completes each sync by itself;** the last of those runs | 3,386; 3,410 | 5,214; 5,179 |
+| The same without shared threads | 3,386; 3,530 | 5,214; 5,496 |
+
+The chosen variant equals the release in its one run. Its gain of 2% is within the noise; the reason for it is that a log which waits for the others starts its next batch late.
+
 ## No gain
 
 | Variant | Result |

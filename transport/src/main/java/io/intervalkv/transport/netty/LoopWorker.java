@@ -66,7 +66,8 @@ final class LoopWorker implements ThreadAwareExecutor {
   /** See {@link NettyEventLoop#executeBlocking}. */
   void addBlockingCall(BlockingCallGroup.Call call) {
     blockingCalls.add(call);
-    if (loops.size() == 1 && !mayBlock()) {
+    // With short rounds, a log that waited for the others would start its next batch too late.
+    if (!mayBlock() && (loops.size() == 1 || !isDeferring())) {
       startBlockingCalls(/* mayRunInline= */ false);
     }
   }
