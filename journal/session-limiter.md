@@ -96,6 +96,14 @@ reaches the peak, and one of 5 s does not: the session waits for a second before
 465 ms before the proxy read them, and the generator paused for up to 590 ms. The suspect is a starved proxy, whose threshold follows its iterations and not the age of its input. Two later overloaded
 cold starts, with 440 and 600 sessions on 5 cores, committed 70% of their load and recovered, so the cause was not found.
 
+**On 32 cores, `44615b5c` misses the aim of 80% goodput** (bursts of 12 s, one run each, with 18 to 49 s of waits for the host's cores):
+
+| Sessions; offered | Commits/s in the burst | Reading, not verified |
+|---|---|---|
+| 800 blocking; 20,000, then 50,000 | 20,200 | |
+| 800 blocking; 20,000, then 120,000 | 42, with 2,389 unknown outcomes. `678d0f45` had 2,300 to 4,000 in a burst of 5 s to 100,000 | The sessions refused few calls, and the generator shed 1.3 million. Its 60,000 calls per process probably started before any window was bounded, and filled the heap of 1 GiB, in which another run showed full collections. A bound on the running calls of a whole process would prevent that |
+| 8 asynchronous; 40,000, then 240,000 | 31,800, and about 35,000 for 3 s afterward | Nearly all refusals were for the leaders' thresholds, at a commit p99 of 100 ms. The few waiters that a session keeps may draw too rarely to use the free capacity |
+
 ## The cost of an asynchronous session
 
 Its profile is still flat, and no method of the client has 3%. One item stood out: Netty freed its pool's chunk of 1 MiB after each large write, and then mapped and cleared a new one, for 4% of an overloaded process.
