@@ -173,9 +173,17 @@ Flushes are atomic, so large values cause tiny level-0 tables of rows, and every
 |---|---|
 | A higher table count for all workloads | No: a scan reads a block of each table |
 | A trigger that follows the table sizes | No: the same, and each change of an option writes a file |
-| **Chosen:** `TableMerger` merges the newest tables until level 0 has half the bytes or half the entries of the base level | The table count stays as it was |
+| **Chosen:** `TableMerger` merges the newest tables until level 0 is as large as the base level, or deletes half of it | The table count stays as it was |
 
-With 1,000 reservations/s beside 16 MB/s of updates of 1 MiB values, one run of 60 s compacted 3.7 times its 55 MB of flushed rows.
+With 1,000 reservations/s beside 16 MB/s of updates of 1 MiB values, runs of 60 s flushed 55 to 72 MB of rows, and compacted:
+
+| Version | Multiple of the flushed bytes |
+|---|---|
+| Merges until level 0 has half the bytes or half the entries of the base level | 3.7, 4.5 |
+| The chosen limits, but no merge while level 0 is being compacted, so that eight new tables could await the end of a paced compaction | 3.9, 1.8 |
+| The final one | 2.0, 1.6 |
+
+The last two runs ended before the next compaction into the base level, which adds about 1 in the long run.
 
 ## The density of 2 TB on small machines
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
@@ -26,8 +27,11 @@ final class TableMerger implements AutoCloseable {
   /** Is below the count at which RocksDB compacts level 0. */
   static final int MIN_TABLE_COUNT = 6;
 
-  /** A compaction into the base level may rewrite so many times the size of level 0. */
-  private static final int MAX_BASE_RATIO = 2;
+  /** A flush of at least this share of the base level is not worth a merge. */
+  private static final double MAX_FLUSH_RATIO = 1.0 / 16;
+
+  /** Deletions are small, so only their count shows how much of the base level they free. */
+  private static final double MAX_DELETED_RATIO = 0.5;
 
   private final RocksDbEngine engine;
   private final RocksDB database;
@@ -36,7 +40,7 @@ final class TableMerger implements AutoCloseable {
           Thread.ofPlatform().daemon().name("table-merger").factory());
   private long checkedVersion;
 
-  record Table(String name, int level, long sizeBytes, long entryCount) {}
+  record Table(String name, int level, long sizeBytes, long entryCount, long deletionCount) {}
 
   TableMerger(RocksDbEngine engine, RocksDB database) {
     this.engine = engine;
@@ -58,18 +62,8 @@ final class TableMerger implements AutoCloseable {
   private void mergeTables(ColumnFamilyHandle family) {
     try (CompactionOptions options =
         new CompactionOptions().setCompression(CompressionType.NO_COMPRESSION)) {
-      List<LiveFileMetaData> files = engine.listTables(family);
-      List<String> names =
-          selectTables(
-              files.stream()
-                  .sorted(Comparator.comparingLong(LiveFileMetaData::largestSeqno).reversed())
-                  .map(
-                      file ->
-                          new Table(file.fileName(), file.level(), file.size(), file.numEntries()))
-                  .toList());
-      if (!names.isEmpty()
-          && files.stream().noneMatch(file -> file.level() == 0 && file.beingCompacted())
-          && engine.compactionGuard.areCompactionsEnabled()) {
+      List<String> names = selectTables(listTables(family));
+      if (!names.isEmpty() && engine.compactionGuard.areCompactionsEnabled()) {
         database.compactFiles(options, family, names, /* outputLevel= */ 0, 0, null);
       }
     } catch (RocksDBException exception) {
@@ -77,6 +71,27 @@ final class TableMerger implements AutoCloseable {
       // RocksDB.
       LOGGER.debug("Cannot merge the tables of {}: {}", engine, exception.toString());
     }
+  }
+
+  /** Returns the newest first. Those that are leaving level 0 count as part of the base level. */
+  private List<Table> listTables(ColumnFamilyHandle family) throws RocksDBException {
+    List<LiveFileMetaData> files = engine.listTables(family);
+    int baseLevel = findBaseLevel(files.stream().mapToInt(LiveFileMetaData::level));
+    return files.stream()
+        .sorted(Comparator.comparingLong(LiveFileMetaData::largestSeqno).reversed())
+        .map(
+            file ->
+                new Table(
+                    file.fileName(),
+                    file.level() == 0 && file.beingCompacted() ? baseLevel : file.level(),
+                    file.size(),
+                    file.numEntries(),
+                    file.numDeletions()))
+        .toList();
+  }
+
+  private static int findBaseLevel(IntStream levels) {
+    return levels.filter(level -> level > 0).min().orElse(1);
   }
 
   /**
@@ -87,12 +102,13 @@ final class TableMerger implements AutoCloseable {
    */
   static List<String> selectTables(List<Table> tables) {
     List<Table> newTables = tables.stream().filter(table -> table.level == 0).toList();
-    int baseLevel =
-        tables.stream().mapToInt(Table::level).filter(level -> level > 0).min().orElse(-1);
-    // Deletions are small, so only their count shows how much of the base level they free.
+    int baseLevel = findBaseLevel(tables.stream().mapToInt(Table::level));
+    long baseBytes = sumLevel(tables, baseLevel, Table::sizeBytes);
     if (newTables.size() < MIN_TABLE_COUNT
-        || isCompactionCheap(tables, baseLevel, Table::sizeBytes)
-        || isCompactionCheap(tables, baseLevel, Table::entryCount)) {
+        || newTables.getFirst().sizeBytes >= MAX_FLUSH_RATIO * baseBytes
+        || sumLevel(tables, 0, Table::sizeBytes) >= baseBytes
+        || sumLevel(tables, 0, Table::deletionCount)
+            >= MAX_DELETED_RATIO * sumLevel(tables, baseLevel, Table::entryCount)) {
       return List.of();
     }
     int count = 2;
@@ -101,11 +117,6 @@ final class TableMerger implements AutoCloseable {
       sizeBytes += newTables.get(count++).sizeBytes;
     }
     return newTables.subList(0, count).stream().map(Table::name).toList();
-  }
-
-  private static boolean isCompactionCheap(
-      List<Table> tables, int baseLevel, ToLongFunction<Table> size) {
-    return sumLevel(tables, baseLevel, size) <= MAX_BASE_RATIO * sumLevel(tables, 0, size);
   }
 
   private static long sumLevel(List<Table> tables, int level, ToLongFunction<Table> size) {

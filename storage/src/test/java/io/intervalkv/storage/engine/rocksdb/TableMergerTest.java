@@ -26,10 +26,11 @@ class TableMergerTest {
   }
 
   @Test
-  void leavesALevelWithManyBytesOrManyDeletionsToItsCompaction() {
-    assertThat(TableMerger.selectTables(createTables(12, 1000, 1, 1, 1, 1, 1, 1))).isEmpty();
+  void leavesALevelWithLargeFlushesManyBytesOrManyDeletionsToItsCompaction() {
+    assertThat(TableMerger.selectTables(createTables(20, 1000, 1, 1, 1, 1, 1, 15))).isEmpty();
+    assertThat(TableMerger.selectTables(createTables(16, 1000, 1, 1, 1, 1, 1, 1))).isEmpty();
     assertThat(TableMerger.selectTables(createTables(1000, 12, 1, 1, 1, 1, 1, 1))).isEmpty();
-    assertThat(TableMerger.selectTables(createTables(13, 13, 1, 1, 1, 1, 1, 1))).hasSize(6);
+    assertThat(TableMerger.selectTables(createTables(17, 13, 1, 1, 1, 1, 1, 1))).hasSize(6);
   }
 
   /** Level 0 stays above a twentieth of the base level, below which RocksDB would merge it too. */
@@ -60,10 +61,10 @@ class TableMergerTest {
   private static List<Table> createTables(long baseBytes, long baseEntryCount, long... newSizes) {
     List<Table> tables = new ArrayList<>();
     for (long size : newSizes) {
-      tables.add(new Table(String.valueOf(tables.size()), 0, size, size));
+      tables.add(new Table(String.valueOf(tables.size()), 0, size, size, size));
     }
-    tables.add(new Table("base", 5, baseBytes, baseEntryCount));
-    tables.add(new Table("last", 6, 10 * baseBytes, 10 * baseEntryCount));
+    tables.add(new Table("base", 5, baseBytes, baseEntryCount, 0));
+    tables.add(new Table("last", 6, 10 * baseBytes, 10 * baseEntryCount, 0));
     return tables;
   }
 
