@@ -55,3 +55,9 @@ The aim was expiry without a scan. It is not met: a leader still pages through t
 
 By reading: each term used to start a pass at the first row, at 50,000 rows a second. At the peak a shard has 43 million, so terms shorter than 15 minutes scanned
 all the time, and never reached the last rows. A term now reads one page, and then continues where the time says.
+
+## A call that outlived its fence
+
+The minimum retention of 600 s was chosen for delayed prepare requests only, which was a mistake. A tester paused a call with a timeout of an hour for 800 s. A repetition failed
+definitely meanwhile, its fence expired, and the first call then committed. Keeping fences for 24 hours would not do: a later result replaces the fence, and expires too.
+A call now starts no attempt after 600 s, by its monotonic clock or by the versions of its reads. That also closes the same gap for timeouts above 24 hours.

@@ -133,3 +133,8 @@ processes oversubscribed the machine and the pacing saw their delays.
 ## Left open
 
 - A receiver sends the keys of the whole shard, so a shard of small rows costs a fraction of its size in the other direction, and a scan on both sides. That was not measured.
+
+## On machines of one core
+
+Question for a cluster of 9 servers: do one core, 4 GiB and 24 GB of disk hold 14 replicas of 1 GB, and how far does the pacing slow a rebuild there? One machine cannot
+show that, because it has neither the disk space nor separate page caches and links.

@@ -35,6 +35,12 @@ public final class Limits {
   /** How long a pinned snapshot can last without a renewal. */
   public static final long MAX_PIN_MICROS = TimeUnit.HOURS.toMicros(24);
 
+  /**
+   * The shortest retention of an idempotency key. An older call starts no attempt, because the
+   * fence that has ended it may have expired.
+   */
+  public static final int MIN_IDEMPOTENCY_RETENTION_SECONDS = 600;
+
   public static final int MAX_PIN_COUNT = 256;
 
   /** Holds the largest transaction, its encoding overhead and a log entry's other commands. */

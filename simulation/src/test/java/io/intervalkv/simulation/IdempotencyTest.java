@@ -1,5 +1,6 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.protocol.Limits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -132,6 +133,31 @@ class IdempotencyTest extends ScriptedClusterFixture {
     assertThat(waitForError(firstCall)).isInstanceOf(UnsettledRequestException.class);
     assertThat(readFreeSlots()).isEqualTo(1);
     assertThat(cluster.waitForResult(runRequest(OPTIONS, this::bookSlot))).isEqualTo("booked");
+  }
+
+  /** The deletion stands for the expiry of the fence, after the shortest retention. */
+  @Test
+  void commitsNoRunningCallAfterTheFenceOfARepetitionHasExpired() {
+    commitWrites(transaction -> transaction.putCounter(FREE_SLOTS, 1));
+    CompletableFuture<Boolean> serviceReply = new CompletableFuture<>();
+    var firstCall =
+        runRequest(
+            OPTIONS.withTimeout(Duration.ofHours(1)),
+            transaction -> serviceReply.thenCompose(_ -> bookSlot(transaction)));
+    cluster.waitUntil("the body to run", () -> serviceReply.getNumberOfDependents() > 0);
+    assertThat(waitForError(runRequest(OPTIONS, this::refuseBooking))).isSameAs(refusal);
+    cluster
+        .getScheduler()
+        .advanceTime(Duration.ofSeconds(Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS));
+    Key rowKey = Objects.requireNonNull(OPTIONS.idempotencyKey()).getRowKey();
+    commitWrites(transaction -> transaction.restoreRow(rowKey, null));
+
+    serviceReply.complete(true);
+
+    assertThat(waitForError(firstCall))
+        .isInstanceOf(UnsettledRequestException.class)
+        .hasStackTraceContaining("may have expired");
+    assertThat(readFreeSlots()).isEqualTo(1);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.intervalkv.cli.server;
 
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.cli.ConnectOptions;
 import io.intervalkv.cli.TlsOptions;
 import io.intervalkv.protocol.ArgumentChecks;
@@ -27,8 +28,6 @@ import picocli.CommandLine.Option;
 
 /** The settings of one node. Each flag is also a key of the configuration file. */
 final class ServerOptions {
-  /** A fence must outlast each delayed prepare request of the calls that it has ended. */
-  private static final int MIN_IDEMPOTENCY_RETENTION_SECONDS = 600;
 
   private static final int MAX_WARMUP_SECONDS = 60;
 
@@ -184,7 +183,7 @@ final class ServerOptions {
 
   private ShardSettings createShardSettings() {
     ArgumentChecks.checkMinimum(
-        "--idempotency-retention", idempotencyRetentionSeconds, MIN_IDEMPOTENCY_RETENTION_SECONDS);
+        "--idempotency-retention", idempotencyRetentionSeconds, Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS);
     return ShardSettings.DEFAULT.withIdempotencyRetention(
         Duration.ofSeconds(idempotencyRetentionSeconds));
   }

@@ -1,5 +1,7 @@
 package io.intervalkv.client.internal.transaction;
 
+import java.util.concurrent.TimeUnit;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.IdempotencyKey;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An attempt of an earlier call may still be in the network. So a failure is reported only after
  * a <i>fence</i>: a transaction that overwrites the row, which makes that attempt's read stale. A
- * call that finds a fence that may be from after its own start makes no further attempt.
+ * call that finds a fence that may be from after its own start makes no further attempt, and
+ * neither does one that is older than such a fence must last.
  */
 public final class IdempotentCall<T extends @Nullable Object> {
   /** Returns or throws the call's result, once the attempt that created this has committed. */
@@ -56,6 +59,11 @@ public final class IdempotentCall<T extends @Nullable Object> {
   /** The write version of the fence that the first read found; 0 without one, and -1 before. */
   private volatile long firstFenceVersion = -1;
 
+  private final long startNanos;
+
+  /** The version at which the first read found no result, or -1 before it. */
+  private volatile long firstReadVersion = -1;
+
   private volatile boolean isFenced;
 
   public IdempotentCall(
@@ -72,6 +80,7 @@ public final class IdempotentCall<T extends @Nullable Object> {
     this.runner = new TransactionRunner<>(services, options);
     this.gate = new CommitGate(session.getClusterId(), runner.getCommitGate());
     this.rowKey = key.getRowKey();
+    this.startNanos = session.getNowNanos();
     this.precedingFenceVersion = services.knownFences.getPrecedingVersion(rowKey);
     runner.setApplicationBody(body);
   }
@@ -141,17 +150,36 @@ public final class IdempotentCall<T extends @Nullable Object> {
       firstFenceVersion = fenceVersion <= precedingFenceVersion ? fenceVersion : 0;
     }
     if (fenceVersion > firstFenceVersion) {
-      isFenced = true;
       services.knownFences.addFence(rowKey, fenceVersion);
       services.minPreferredVersionQuery.sendIfDue(rowKey);
-      throw new TransactionAbortedException(
-          new CommitResult.Aborted(
-              AbortReason.STALE_READ,
-              values.get(0).key(),
-              "a call with the same idempotency key has failed, possibly after this call began"),
-          attempt.attemptNumber);
+      throw markFenced(
+          attempt,
+          "a call with the same idempotency key has failed, possibly after this call began");
+    }
+    if (mayHaveOutlivedFence(values.get(0).validThrough())) {
+      throw markFenced(
+          attempt,
+          "the call began over %d s ago, so a later use of its idempotency key may have expired"
+              .formatted(Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS));
     }
     return null;
+  }
+
+  /** The versions also show a suspension of this machine, which its monotonic clock omits. */
+  private boolean mayHaveOutlivedFence(long readVersion) {
+    if (firstReadVersion < 0) {
+      firstReadVersion = readVersion;
+    }
+    long ageMicros =
+        Math.max((session.getNowNanos() - startNanos) / 1000, readVersion - firstReadVersion);
+    return ageMicros >= TimeUnit.SECONDS.toMicros(Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS);
+  }
+
+  /** Returns the exception that ends this call as unsettled. */
+  private TransactionAbortedException markFenced(Attempt attempt, String reason) {
+    isFenced = true;
+    return new TransactionAbortedException(
+        new CommitResult.Aborted(AbortReason.STALE_READ, rowKey, reason), attempt.attemptNumber);
   }
 
   private CompletableFuture<Optional<VersionedValue>> readResultRow(Attempt attempt) {
