@@ -1,6 +1,5 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.protocol.Limits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.LimitExceededException;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.message.Reply;

@@ -1,9 +1,9 @@
 package io.intervalkv.cli.server;
 
-import io.intervalkv.protocol.Limits;
 import io.intervalkv.cli.ConnectOptions;
 import io.intervalkv.cli.TlsOptions;
 import io.intervalkv.protocol.ArgumentChecks;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -183,7 +183,9 @@ final class ServerOptions {
 
   private ShardSettings createShardSettings() {
     ArgumentChecks.checkMinimum(
-        "--idempotency-retention", idempotencyRetentionSeconds, Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS);
+        "--idempotency-retention",
+        idempotencyRetentionSeconds,
+        Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS);
     return ShardSettings.DEFAULT.withIdempotencyRetention(
         Duration.ofSeconds(idempotencyRetentionSeconds));
   }

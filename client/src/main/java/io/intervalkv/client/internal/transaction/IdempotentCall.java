@@ -1,7 +1,5 @@
 package io.intervalkv.client.internal.transaction;
 
-import java.util.concurrent.TimeUnit;
-import io.intervalkv.protocol.Limits;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.IdempotencyKey;
@@ -18,6 +16,7 @@ import io.intervalkv.client.internal.future.Futures;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
