@@ -159,6 +159,7 @@ class ArchitectureTest {
                 "commit",
                 "transaction",
                 "snapshot",
+                "feed",
                 "admin")
             .map(name -> rootName + "." + name)
             .toList();

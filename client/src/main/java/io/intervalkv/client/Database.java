@@ -185,6 +185,9 @@ public interface Database extends AutoCloseable {
   /** Opens a snapshot that any session has pinned. Sends no request. */
   PinnedSnapshot openSnapshot(SnapshotToken token);
 
+  /** Returns the change feeds of the cluster, which use this session. */
+  ChangeFeeds getFeeds();
+
   /** Returns the operations for operators and monitoring, which use this session. */
   Administration getAdministration();
 

@@ -1,5 +1,6 @@
 package io.intervalkv.simulation;
 
+import io.intervalkv.simulation.workload.FeedScenario;
 import io.intervalkv.simulation.check.LeakChecker;
 import io.intervalkv.simulation.check.PlacementConvergence;
 import io.intervalkv.simulation.check.ReplicaComparator;
@@ -49,6 +50,11 @@ public final class Simulation {
   /** With outages, other faults are rarer, so that the remaining members often have a leader. */
   private static final int OUTAGE_FAULT_INTERVAL_FACTOR = 5;
 
+  /** These values select none of the seeds that the build runs without a change feed. */
+  static final long FIRST_FEED_SEED = 503;
+
+  static final long FEED_SEED_INTERVAL = 16;
+
   private Simulation() {}
 
   /**
@@ -70,6 +76,7 @@ public final class Simulation {
           random,
           hasOverload(seed),
           seed >= FIRST_OUTAGE_SEED && seed % 2 == 0,
+          hasFeed(seed),
           hasUpgrade(seed) ? new UpgradeScenario(cluster) : null);
     } catch (RuntimeException exception) {
       failure = exception;
@@ -87,6 +94,10 @@ public final class Simulation {
         && (seed - FIRST_OVERLOAD_SEED) % OVERLOAD_SEED_INTERVAL == 0;
   }
 
+  private static boolean hasFeed(long seed) {
+    return seed >= FIRST_FEED_SEED && (seed - FIRST_FEED_SEED) % FEED_SEED_INTERVAL == 0;
+  }
+
   private static boolean hasUpgrade(long seed) {
     return seed >= FIRST_UPGRADE_SEED && (seed - FIRST_UPGRADE_SEED) % UPGRADE_SEED_INTERVAL == 0;
   }
@@ -101,6 +112,7 @@ public final class Simulation {
       RandomGenerator random,
       boolean hasOverload,
       boolean hasOutages,
+      boolean hasFeed,
       @Nullable UpgradeScenario upgrade) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
@@ -134,6 +146,10 @@ public final class Simulation {
     if (upgrade != null) {
       upgrade.start(faultDuration);
     }
+    FeedScenario feed = hasFeed ? new FeedScenario(workload, cluster) : null;
+    if (feed != null) {
+      feed.start();
+    }
     scheduler.advanceTime(faultDuration);
 
     faults.stop();
@@ -152,6 +168,9 @@ public final class Simulation {
     workload.stop();
     cluster.waitUntil("all votes to be decided", () -> cluster.getUndecidedVoteCount() == 0);
     workload.runAudit();
+    if (feed != null) {
+      feed.finishCopy();
+    }
     PlacementConvergence.waitForConvergence(cluster);
     comparator.waitForConvergence();
     retention.verifyRetention(cluster.getObserver());

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SimulationTest {
   private static final int SEED_COUNT = 120;
   private static final int OVERLOAD_SEED_COUNT = 12;
+  private static final int FEED_SEED_COUNT = 12;
   private static final int DETERMINISM_SEED_COUNT = 6;
 
   /** Prints the summary that {@link #givesSameTraceInAnotherJvm} compares. */
@@ -150,6 +151,21 @@ class SimulationTest {
     assertThat(results)
         .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
         .anyMatch(result -> result.counters().containsKey("server.promises_fenced"));
+  }
+
+  @Test
+  void passesSeedsWithAChangeFeedAndReachesItsExpiry() {
+    List<SimulationResult> results =
+        LongStream.range(0, FEED_SEED_COUNT)
+            .parallel()
+            .map(index -> Simulation.FIRST_FEED_SEED + index * Simulation.FEED_SEED_INTERVAL)
+            .mapToObj(seed -> Simulation.runSeed(seed, null))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
+        .allMatch(result -> result.counters().containsKey("check.feed_snapshots"))
+        .anyMatch(result -> result.counters().containsKey("check.feed_expiries"));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.intervalkv.client.internal;
 
+import io.intervalkv.client.internal.feed.SessionFeeds;
+import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.Administration;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
@@ -219,6 +221,11 @@ final class SessionDatabase implements Database {
   @Override
   public PinnedSnapshot openSnapshot(SnapshotToken token) {
     return new PinnedSnapshotHandle(session, token, /* isCreator= */ false);
+  }
+
+  @Override
+  public ChangeFeeds getFeeds() {
+    return new SessionFeeds(session);
   }
 
   @Override

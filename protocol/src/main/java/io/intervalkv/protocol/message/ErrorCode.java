@@ -38,5 +38,11 @@ public enum ErrorCode {
   /** The request violates the protocol or a limit. A repetition fails too. */
   INVALID_REQUEST,
   /** A restore has locked the shard, or the sender no longer owns its restore. */
-  RESTORE_IN_PROGRESS
+  RESTORE_IN_PROGRESS,
+
+  /** The shard has no change feed for the namespace. */
+  FEED_NOT_FOUND,
+
+  /** The shard no longer has the requested changes of its feed. */
+  FEED_EXPIRED
 }

@@ -148,6 +148,40 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /**
+   * A position in a shard's part of a change feed.
+   *
+   * @param feedId differs from that of each earlier feed of the shard
+   * @param minVersion the records from {@code sequence} on have each change above this version
+   */
+  record FeedStart(long feedId, long sequence, long minVersion) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(61);
+      writer.writeLong(feedId);
+      writer.writeLong(sequence);
+      writer.writeLong(minVersion);
+    }
+  }
+
+  /**
+   * The changes of consecutive records, in the order in which the shard has installed them.
+   *
+   * @param watermark no record from {@code nextSequence} on has a change at or below this version
+   * @param isAtEnd whether the shard had no further record
+   */
+  record FeedPage(List<ChangedRow> changes, long nextSequence, long watermark, boolean isAtEnd)
+      implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(62);
+      writer.writeList(changes);
+      writer.writeLong(nextSequence);
+      writer.writeLong(watermark);
+      writer.writeBoolean(isAtEnd);
+    }
+  }
+
   /** See {@link Request.GetFreshVersion}. */
   record VersionReply(long version) implements Reply {
     @Override
@@ -267,6 +301,17 @@ public sealed interface Reply extends Encodable {
               reader.readBoolean());
       case 7 -> new PinReply(reader.readNonNegativeLong());
       case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
+      case 61 ->
+          new FeedStart(
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong());
+      case 62 ->
+          new FeedPage(
+              reader.readList(ChangedRow::decode),
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong(),
+              reader.readBoolean());
       case 9 -> new ChecksumReply(reader.readNonNegativeLong(), reader.readLong());
       case 10 -> new RestoreReply(RestoreRecord.decode(reader));
       case 11 -> new StaleNonce(reader.readLong());

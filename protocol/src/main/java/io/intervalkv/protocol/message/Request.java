@@ -1,5 +1,6 @@
 package io.intervalkv.protocol.message;
 
+import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
@@ -399,6 +400,64 @@ public sealed interface Request extends Encodable {
       writer.writeLong(version);
       writer.writeLong(durationMicros);
       writer.writeLong(nonce);
+    }
+  }
+
+  /** A request about a shard's part of a change feed. */
+  sealed interface FeedRequest extends Request {
+    /** A name, or {@link FeedNamespaces#ALL}. */
+    String namespace();
+  }
+
+  /**
+   * Creates a feed, changes its retention, or deletes it; answered with a {@link
+   * Reply.VersionReply} that is at or above each change that the feed lacks.
+   *
+   * @param retentionMicros up to {@link Limits#MAX_FEED_RETENTION_MICROS}; 0 deletes the feed
+   */
+  record UpdateFeed(String namespace, long retentionMicros, long nonce)
+      implements FeedRequest, Guarded {
+    @Override
+    public UpdateFeed withNonce(long newNonce) {
+      return new UpdateFeed(namespace, retentionMicros, newNonce);
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(60);
+      writer.writeString(namespace);
+      writer.writeLong(retentionMicros);
+      writer.writeLong(nonce);
+    }
+  }
+
+  /**
+   * Asks for a position that precedes each retained change above {@code afterVersion}; answered
+   * with {@link Reply.FeedStart}.
+   */
+  record OpenFeed(String namespace, long afterVersion) implements FeedRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(61);
+      writer.writeString(namespace);
+      writer.writeLong(afterVersion);
+    }
+  }
+
+  /**
+   * Reads the records of a feed from {@code sequence} on; answered with {@link Reply.FeedPage}.
+   *
+   * @param targetBytes only a page of one record exceeds it
+   */
+  record ReadFeed(String namespace, long feedId, long sequence, int targetBytes)
+      implements FeedRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(62);
+      writer.writeString(namespace);
+      writer.writeLong(feedId);
+      writer.writeLong(sequence);
+      writer.writeVarLong(targetBytes);
     }
   }
 

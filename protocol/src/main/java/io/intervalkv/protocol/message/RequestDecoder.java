@@ -105,6 +105,16 @@ final class RequestDecoder {
           new Request.ReportRelease(
               reader.readVarInt(), Release.decode(reader), reader.readVarLong());
       case 51 -> new Request.FinalizeUpgrade(reader.readVarInt(), reader.readLong());
+      case 60 ->
+          new Request.UpdateFeed(
+              reader.readString(), reader.readNonNegativeLong(), reader.readLong());
+      case 61 -> new Request.OpenFeed(reader.readString(), reader.readNonNegativeLong());
+      case 62 ->
+          new Request.ReadFeed(
+              reader.readString(),
+              reader.readNonNegativeLong(),
+              reader.readNonNegativeLong(),
+              reader.readVarInt());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

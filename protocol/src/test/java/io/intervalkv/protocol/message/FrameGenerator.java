@@ -57,6 +57,9 @@ public final class FrameGenerator {
             new Request.GetFreshVersion(),
             new Request.UpdateRestore(generateRestoreRecord()),
             new Request.ListNodes(),
+            new Request.UpdateFeed("é", generateLong(), random.nextLong()),
+            new Request.OpenFeed("", generateLong()),
+            new Request.ReadFeed("default", generateLong(), generateLong(), generateInt()),
             new Request.SetNodeState(
                 generateInt(), selectConstant(NodeState.values()), random.nextLong()),
             new Request.AddNode(generateMap().getNode(1), random.nextLong()),
@@ -172,6 +175,17 @@ public final class FrameGenerator {
             new Reply.PinReply(generateLong()),
             new Reply.TicketReply(
                 random.nextLong(), selectConstant(PromiseStatus.values()), random.nextLong()),
+            new Reply.FeedStart(generateLong(), generateLong(), generateLong()),
+            new Reply.FeedPage(
+                generateList(
+                    () ->
+                        new ChangedRow(
+                            generateKey(),
+                            generateLong(),
+                            random.nextBoolean() ? null : new byte[random.nextInt(9)])),
+                generateLong(),
+                generateLong(),
+                random.nextBoolean()),
             new Reply.StaleNonce(random.nextLong()),
             new Reply.ChecksumReply(generateLong(), generateLong()),
             new Reply.KeyOverloaded(generateKey(), generateInt()),

@@ -44,6 +44,8 @@ public final class AccessPolicy {
           Request.Enumerate _,
           Request.GetFreshVersion _,
           Request.Pin _,
+          Request.OpenFeed _,
+          Request.ReadFeed _,
           Request.Resolve _,
           Request.GetOutcome _ ->
           AccessRole.CLIENT;
@@ -53,6 +55,7 @@ public final class AccessPolicy {
           Request.ListNodes _,
           Request.ConfirmDisk _,
           Request.UpdateRestore _,
+          Request.UpdateFeed _,
           Request.FinalizeUpgrade _,
           Request.SetNodeState _ ->
           AccessRole.ADMINISTRATOR;

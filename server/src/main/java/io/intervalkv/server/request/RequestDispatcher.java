@@ -158,6 +158,7 @@ public final class RequestDispatcher {
       case Request.Read _,
           Request.Scan _,
           Request.Enumerate _,
+          Request.ReadFeed _,
           Request.Prepare _,
           Request.GetStatus _
           when isOverloaded ->

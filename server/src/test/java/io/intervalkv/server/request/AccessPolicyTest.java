@@ -96,7 +96,9 @@ class AccessPolicyTest {
           Request.Enumerate _,
           Request.GetFreshVersion _,
           Request.GetOutcome _,
+          Request.OpenFeed _,
           Request.Pin _,
+          Request.ReadFeed _,
           Request.Prepare _,
           Request.Read _,
           Request.Reserve _,
@@ -109,6 +111,7 @@ class AccessPolicyTest {
           Request.ConfirmDisk _,
           Request.ListUndecided _,
           Request.UpdateRestore _,
+          Request.UpdateFeed _,
           Request.FinalizeUpgrade _,
           Request.SetNodeState _ ->
           List.of(ADMINISTRATOR, NODE);

@@ -2,6 +2,11 @@ package io.intervalkv.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.storage.engine.KeySpace;
+import io.intervalkv.storage.engine.EngineCursor;
+import io.intervalkv.protocol.FeedNamespaces;
+import io.intervalkv.protocol.CrcSuffix;
+import java.nio.ByteBuffer;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.DecisionFunction;
@@ -309,6 +314,23 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
 
   void closeConnection() {
     leader.handleConnectionClosed(1);
+  }
+
+  /** Returns the stored entries, tombstones included, that hold the records of change feeds. */
+  int countFeedRows() {
+    int namespaceHash = CrcSuffix.computeChecksum(Key.encodeNamespace(FeedNamespaces.RECORDS));
+    int rowCount = 0;
+    try (EngineCursor cursor = engine.openCursor(KeySpace.ROWS)) {
+      for (boolean isValid =
+              cursor.seek(
+                  ByteBuffer.allocate(Long.BYTES).putInt(namespaceHash).array(),
+                  ByteBuffer.allocate(Long.BYTES).putInt(namespaceHash + 1).array());
+          isValid;
+          isValid = cursor.next()) {
+        rowCount++;
+      }
+    }
+    return rowCount;
   }
 
   int getMaxEntryBytes() {

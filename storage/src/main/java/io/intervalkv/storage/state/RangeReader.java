@@ -1,5 +1,6 @@
 package io.intervalkv.storage.state;
 
+import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.HashRange;
@@ -104,6 +105,11 @@ final class RangeReader implements AutoCloseable {
     long startPosition = -1;
     while (heads.moveToNextKey()) {
       Key key = RowFormat.decodeKey(heads.getRowKey(), keyWriter);
+      if (FeedNamespaces.isRecordKey(key)) {
+        // Only point reads return these rows. Each shard has one partition of them.
+        heads.skipToKey(RowFormat.encodePartitionEnd(key));
+        continue;
+      }
       if (namespace == null || key.getNamespace().equals(namespace)) {
         addRow(key, findVisibleVersion(heads));
         if (finishKey(key) && heads.hasNextKey()) {

@@ -3,6 +3,7 @@ package io.intervalkv.storage.state;
 import static io.intervalkv.storage.state.SlabPool.SLAB_BITS;
 import static io.intervalkv.storage.state.SlabPool.SLAB_BYTES;
 
+import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import java.lang.invoke.MethodHandles;
@@ -67,8 +68,9 @@ final class RowBuffer {
   /**
    * @param prefix the start of the namespace's encoded keys
    * @param sortBits the highest bits of its {@link #sortEntries}, which other namespaces may share
+   * @param isEnumerated whether an enumeration can return its rows, and so must wait for them
    */
-  private record Namespace(byte[] prefix, long sortBits) {}
+  private record Namespace(byte[] prefix, long sortBits, boolean isEnumerated) {}
 
   private final SlabPool pool;
   private final List<SlabPool.Slab> slabs = new ArrayList<>();
@@ -100,9 +102,11 @@ final class RowBuffer {
   /** {@code hash} is the result of {@link #computeHash} for the key of {@code row}. */
   void addRow(RowSlice row, int hash) {
     EncodedKey key = row.key;
-    minVersion = Math.min(minVersion, row.version);
     int hashPosition = key.hasSortKey() ? key.computeHashPosition() : hash;
     Namespace namespace = recordNamespace(key);
+    if (namespace.isEnumerated()) {
+      minVersion = Math.min(minVersion, row.version);
+    }
     if (hash != hashPosition) {
       claimSlot(hashPosition);
     }
@@ -156,7 +160,7 @@ final class RowBuffer {
     recentNamespaces.add(
         namespaces.computeIfAbsent(
             key.toKey().getNamespace(),
-            _ -> new Namespace(Arrays.copyOfRange(key.getArray(), start, end), sortBits)));
+            name -> new Namespace(Arrays.copyOfRange(key.getArray(), start, end), sortBits, !name.equals(FeedNamespaces.RECORDS))));
     return recentNamespaces.getLast();
   }
 

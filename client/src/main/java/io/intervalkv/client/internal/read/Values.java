@@ -32,7 +32,7 @@ public final class Values {
     return new VersionedValue(key, decodeValue(tagged), version, version, version);
   }
 
-  private static @Nullable Value decodeValue(byte @Nullable [] tagged) {
+  public static @Nullable Value decodeValue(byte @Nullable [] tagged) {
     if (tagged == null) {
       return null;
     }

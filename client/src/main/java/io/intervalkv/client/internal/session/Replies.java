@@ -1,5 +1,7 @@
 package io.intervalkv.client.internal.session;
 
+import io.intervalkv.client.FeedExpiredException;
+import io.intervalkv.client.FeedNotFoundException;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.SnapshotTooOldException;
@@ -34,6 +36,12 @@ public final class Replies {
     String message = describeRefusal(action, shardId, reply);
     if (hasErrorCode(reply, ErrorCode.RESTORE_IN_PROGRESS)) {
       return new RestoreInProgressException(message);
+    }
+    if (hasErrorCode(reply, ErrorCode.FEED_NOT_FOUND)) {
+      return new FeedNotFoundException(message);
+    }
+    if (hasErrorCode(reply, ErrorCode.FEED_EXPIRED)) {
+      return new FeedExpiredException(message);
     }
     return hasErrorCode(reply, ErrorCode.SNAPSHOT_TOO_OLD)
         ? new SnapshotTooOldException(message)

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.DeferredReads;
@@ -57,16 +58,16 @@ final class RequestChecker {
     }
     for (int index = 0; index < request.keys().size(); index++) {
       Key key = request.keys().get(index);
-      if (!isOwned(key)) {
-        return createWrongShard("key " + key);
+      if (!isAccessible(key)) {
+        return refuseKey(key);
       }
     }
     return checkVersions(request.sessionVersion(), request.atVersion());
   }
 
   Reply.@Nullable Failure checkScan(Request.Scan request) {
-    if (!isOwned(request.range().partition())) {
-      return createWrongShard("partition " + request.range().partition());
+    if (!isAccessible(request.range().partition())) {
+      return refuseKey(request.range().partition());
     }
     return checkPage(request.maxRowCount(), request.sessionVersion(), request.atVersion());
   }
@@ -122,6 +123,16 @@ final class RequestChecker {
     return bounds.isFutureVersion(version) ? createFuture("version " + version) : null;
   }
 
+  private boolean isAccessible(Key key) {
+    return isOwned(key) && !FeedNamespaces.isRecordKey(key);
+  }
+
+  private Reply.Failure refuseKey(Key key) {
+    return isOwned(key)
+        ? createInvalid("key " + key + " is in the namespace of the change feeds' records")
+        : createWrongShard("key " + key);
+  }
+
   private boolean isOwned(Key key) {
     return shard.range().contains(key.getHashPosition());
   }
@@ -164,8 +175,8 @@ final class RequestChecker {
     try {
       for (int index = 0; index < request.scans().size(); index++) {
         ScanAccess scan = request.scans().get(index);
-        if (!isOwned(scan.range().partition())) {
-          return createWrongShard("partition " + scan.range().partition());
+        if (!isAccessible(scan.range().partition())) {
+          return refuseKey(scan.range().partition());
         }
         if (bounds.isFutureVersion(scan.validFrom())) {
           return createFuture("version " + scan.validFrom());
@@ -174,8 +185,8 @@ final class RequestChecker {
       }
       for (int index = 0; index < accesses.size(); index++) {
         KeyAccess access = accesses.get(index);
-        if (!isOwned(access.key())) {
-          return createWrongShard("key " + access.key());
+        if (!isAccessible(access.key())) {
+          return refuseKey(access.key());
         }
         if (keys != null && !keys.add(access.key())) {
           return createInvalid("key " + access.key() + " occurs twice");

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -111,6 +112,17 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     EarlyCollection shortage =
         nowNanos < lowSpaceUntilNanos ? bounds.logEarlyCollection(lowSpaceNodeId) : null;
     return pins.removePassedPins(bounds.getVoteFloorVersion(), shortage);
+  }
+
+  /** Returns the retention that the replicas' disks permit for a change feed. */
+  long getMaxFeedAgeMicros() {
+    long nowNanos = term.getMonotonicNanos();
+    if (nowNanos < criticalSpaceUntilNanos) {
+      return TimeUnit.MICROSECONDS.convert(CRITICAL_RETENTION);
+    }
+    return nowNanos < lowSpaceUntilNanos
+        ? TimeUnit.MICROSECONDS.convert(settings.versionRetention())
+        : Limits.MAX_FEED_RETENTION_MICROS;
   }
 
   void handleLowDiskSpace(Request.ReportLowDiskSpace report, Responder responder) {

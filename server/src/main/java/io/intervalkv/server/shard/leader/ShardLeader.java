@@ -54,6 +54,7 @@ final class ShardLeader implements LeaderService {
   private final CommitService commits;
   private final RequestChecker checker;
   private final RetentionService retention;
+  private final FeedService feeds;
   private final IdempotencyExpiry idempotencyExpiry;
   private final LeaderStateTransfer stateTransfer;
   private final Prefetcher prefetcher;
@@ -146,6 +147,9 @@ final class ShardLeader implements LeaderService {
     idempotencyExpiry =
         new IdempotencyExpiry(
             context, term, settings, shardId, store, stateMachine, this::handleRequest);
+    feeds =
+        new FeedService(
+            context, term, settings, store, stateMachine.getFeeds(), log, bounds, retention, retentionClock);
     stateTransfer = new LeaderStateTransfer(bounds, keys, ranges, roundTrip, recovery, intents);
     tables = new Prefetcher.Tables(keys, attempts, intents);
   }
@@ -166,6 +170,7 @@ final class ShardLeader implements LeaderService {
       stateTransfer.importIntents(inheritedState);
     }
     retention.logBounds();
+    feeds.startAdvancing();
     idempotencyExpiry.scheduleFirstPass();
     List<Runnable> requests = Objects.requireNonNull(deferredRequests);
     deferredRequests = null;
@@ -216,6 +221,7 @@ final class ShardLeader implements LeaderService {
           pins.logPin(pin, responder);
         }
       }
+      case Request.FeedRequest feedRequest -> feeds.handleRequest(feedRequest, responder);
       case Request.GetFreshVersion _ -> reads.sendFreshVersion(responder);
       case Request.UpdateRestore update -> {
         if (admitRequest(checker.checkRestore(update.record()), responder)) {

@@ -44,6 +44,8 @@ public sealed interface ShardCommand extends Encodable {
   int SET_ELAPSED_TIME_TAG = 17;
   int SET_EXPIRY_LIMITS_TAG = 18;
   int INDEXED_ACCEPT_TAG = 19;
+  int SET_FEED_TAG = 20;
+  int ADVANCE_FEEDS_TAG = 21;
   int SET_FORMAT_VERSION_TAG = 30;
 
   /**
@@ -453,6 +455,37 @@ public sealed interface ShardCommand extends Encodable {
     }
   }
 
+  /**
+   * Creates the change feed of {@code namespace}, or changes its retention. A retention of 0
+   * deletes it. An entry has at most one such command, because its index is the id of a new feed.
+   */
+  record SetFeed(String namespace, long retentionMicros) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(SET_FEED_TAG);
+      writer.writeString(namespace);
+      writer.writeLong(retentionMicros);
+    }
+  }
+
+  /**
+   * Raises the watermarks of all change feeds, and deletes their expired records.
+   *
+   * @param promisedVersion each later vote that modifies a key has its {@code lower} above this
+   * @param elapsedMicros the present time of the {@link RetentionClock}
+   * @param maxAgeMicros replaces each retention that is longer
+   */
+  record AdvanceFeeds(long promisedVersion, long elapsedMicros, long maxAgeMicros)
+      implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(ADVANCE_FEEDS_TAG);
+      writer.writeLong(promisedVersion);
+      writer.writeLong(elapsedMicros);
+      writer.writeLong(maxAgeMicros);
+    }
+  }
+
   /** Replaces the elapsed time of the {@link RetentionClock}. */
   record SetElapsedTime(long elapsedMicros) implements ShardCommand {
     @Override
@@ -509,6 +542,9 @@ public sealed interface ShardCommand extends Encodable {
           new IndexedAccept(reader.readIntArray(), new StagedAccept(Accept.decodeFields(reader)));
       case STORED_FRAGMENTS_TAG ->
           new StoredFragments(AttemptId.decode(reader), reader.readList(BinaryReader::readBytes));
+      case SET_FEED_TAG -> new SetFeed(reader.readString(), reader.readLong());
+      case ADVANCE_FEEDS_TAG ->
+          new AdvanceFeeds(reader.readLong(), reader.readLong(), reader.readLong());
       case SET_RESTORE_TAG -> new SetRestore(RestoreRecord.decode(reader));
       case SET_ELAPSED_TIME_TAG -> new SetElapsedTime(reader.readLong());
       case SET_EXPIRY_LIMITS_TAG -> new SetExpiryLimits(RetentionClock.ExpiryLimits.decode(reader));

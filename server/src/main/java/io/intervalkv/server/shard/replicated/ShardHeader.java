@@ -26,6 +26,7 @@ record ShardHeader(
     List<SnapshotPin> pins,
     EarlyCollection earlyCollection,
     RestoreRecord restore,
+    List<FeedState> feeds,
     int formatVersion)
     implements Encodable {
   static final ShardHeader INITIAL =
@@ -37,11 +38,13 @@ record ShardHeader(
           List.of(),
           EarlyCollection.NONE,
           RestoreRecord.INITIAL,
+          List.of(),
           FormatRange.NO_VERSION);
 
   private static final int RESTORE_TAG = 1;
   private static final int EARLY_COLLECTION_TAG = 2;
   private static final int RETENTION_CLOCK_TAG = 4;
+  private static final int FEEDS_TAG = 5;
   private static final int FORMAT_VERSION_TAG = 10;
 
   @Override
@@ -66,6 +69,10 @@ record ShardHeader(
       writer.writeByte(RETENTION_CLOCK_TAG);
       retentionClock.encode(writer);
     }
+    if (!feeds.isEmpty()) {
+      writer.writeByte(FEEDS_TAG);
+      writer.writeList(feeds);
+    }
   }
 
   static ShardHeader decode(BinaryReader reader) {
@@ -76,11 +83,13 @@ record ShardHeader(
     RestoreRecord restore = INITIAL.restore;
     RetentionClock retentionClock = INITIAL.retentionClock;
     EarlyCollection earlyCollection = INITIAL.earlyCollection;
+    List<FeedState> feeds = INITIAL.feeds;
     int formatVersion = INITIAL.formatVersion;
     while (reader.hasRemaining()) {
       int tag = reader.readByte();
       switch (tag) {
         case FORMAT_VERSION_TAG -> formatVersion = reader.readVarInt();
+        case FEEDS_TAG -> feeds = reader.readList(FeedState::decode);
         case RESTORE_TAG -> restore = RestoreRecord.decode(reader);
         case EARLY_COLLECTION_TAG -> earlyCollection = EarlyCollection.decode(reader);
         case RETENTION_CLOCK_TAG -> retentionClock = RetentionClock.decode(reader);
@@ -95,6 +104,7 @@ record ShardHeader(
         pins,
         earlyCollection,
         restore,
+        feeds,
         formatVersion);
   }
 }

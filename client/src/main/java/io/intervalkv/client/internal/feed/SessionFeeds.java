@@ -1,0 +1,180 @@
+package io.intervalkv.client.internal.feed;
+
+import io.intervalkv.client.ChangeFeeds;
+import io.intervalkv.client.ChangePage;
+import io.intervalkv.client.FeedCursor;
+import io.intervalkv.client.FeedExpiredException;
+import io.intervalkv.client.internal.future.Futures;
+import io.intervalkv.client.internal.session.Replies;
+import io.intervalkv.client.internal.session.Session;
+import io.intervalkv.protocol.FeedNamespaces;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Implements the change feeds of a session. */
+public final class SessionFeeds implements ChangeFeeds {
+  /** The {@code afterVersion} that selects the oldest retained changes. */
+  private static final long OLDEST = 0;
+
+  private final Session session;
+
+  public SessionFeeds(Session session) {
+    this.session = session;
+  }
+
+  @Override
+  public void createFeed(String namespace, Duration retention) {
+    session.checkBlockingAllowed();
+    Futures.awaitResult(createFeedAsync(namespace, retention));
+  }
+
+  @Override
+  public CompletableFuture<Void> createFeedAsync(String namespace, Duration retention) {
+    long micros = TimeUnit.MICROSECONDS.convert(retention);
+    if (micros <= 0 || micros > Limits.MAX_FEED_RETENTION_MICROS) {
+      throw new IllegalArgumentException(
+          "retention=%s must be above 0 and at most %d days"
+              .formatted(retention, TimeUnit.MICROSECONDS.toDays(Limits.MAX_FEED_RETENTION_MICROS)));
+    }
+    return updateFeed(namespace, micros);
+  }
+
+  @Override
+  public void deleteFeed(String namespace) {
+    session.checkBlockingAllowed();
+    Futures.awaitResult(deleteFeedAsync(namespace));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteFeedAsync(String namespace) {
+    return updateFeed(namespace, 0);
+  }
+
+  @SuppressWarnings("NullAway") // A future of Void completes with null.
+  private CompletableFuture<Void> updateFeed(String namespace, long retentionMicros) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    requestAllShards(
+        new Request.UpdateFeed(namespace, retentionMicros, Request.Guarded.NO_NONCE),
+        Reply.VersionReply.class,
+        result,
+        replies ->
+            // Later transactions then commit above the first version of the feed on every shard.
+            session.versions.acknowledgeVersion(
+                replies.values().stream().mapToLong(Reply.VersionReply::version).max().orElseThrow(),
+                () -> result.complete(null),
+                result::completeExceptionally));
+    return session.wrapCall(result);
+  }
+
+  @Override
+  public FeedCursor createCursor(String namespace) {
+    session.checkBlockingAllowed();
+    return Futures.awaitResult(createCursorAsync(namespace));
+  }
+
+  @Override
+  public CompletableFuture<FeedCursor> createCursorAsync(String namespace) {
+    return openFeed(namespace, OLDEST);
+  }
+
+  @Override
+  public FeedCursor createCursor(String namespace, long afterVersion) {
+    session.checkBlockingAllowed();
+    return Futures.awaitResult(createCursorAsync(namespace, afterVersion));
+  }
+
+  @Override
+  public CompletableFuture<FeedCursor> createCursorAsync(String namespace, long afterVersion) {
+    if (afterVersion <= 0) {
+      throw new IllegalArgumentException("afterVersion=" + afterVersion + " must be positive");
+    }
+    return openFeed(namespace, afterVersion);
+  }
+
+  private CompletableFuture<FeedCursor> openFeed(String namespace, long afterVersion) {
+    CompletableFuture<FeedCursor> result = new CompletableFuture<>();
+    requestAllShards(
+        new Request.OpenFeed(namespace, afterVersion),
+        Reply.FeedStart.class,
+        result,
+        replies -> {
+          long minVersion =
+              replies.values().stream().mapToLong(Reply.FeedStart::minVersion).max().orElseThrow();
+          if (afterVersion != OLDEST && afterVersion < minVersion) {
+            result.completeExceptionally(
+                new FeedExpiredException(
+                    "the feed of %s has only the changes above version %d, not above %d"
+                        .formatted(
+                            FeedNamespaces.describeNamespace(namespace), minVersion, afterVersion)));
+            return;
+          }
+          List<FeedCursor.Position> positions = new ArrayList<>();
+          replies.forEach(
+              (range, start) ->
+                  positions.add(new FeedCursor.Position(range, start.feedId(), start.sequence(), 0)));
+          result.complete(
+              new FeedCursor(
+                  session.getClusterId(), namespace, Math.max(afterVersion, minVersion), positions));
+        });
+    return session.wrapCall(result);
+  }
+
+  /** Passes the replies of all shards to {@code handler}, or fails {@code result}. */
+  private <R extends Reply> void requestAllShards(
+      Request.FeedRequest request,
+      Class<R> replyType,
+      CompletableFuture<?> result,
+      Consumer<Map<HashRange, R>> handler) {
+    FeedNamespaces.checkNamespace(request.namespace());
+    long deadlineNanos = session.computeDeadlineNanos();
+    session.submitOperation(
+        result,
+        () -> {
+          List<ShardInfo> shards = session.getRouter().getClusterMap().getDataShards();
+          Map<HashRange, R> replies = new TreeMap<>(Comparator.comparingLong(HashRange::start));
+          for (ShardInfo shard : shards) {
+            Replies.requestReply(
+                session,
+                "the feed request",
+                shard.shardId(),
+                request,
+                deadlineNanos,
+                replyType,
+                reply -> {
+                  replies.put(shard.range(), reply);
+                  if (replies.size() == shards.size()) {
+                    handler.accept(replies);
+                  }
+                },
+                result::completeExceptionally);
+          }
+        });
+  }
+
+  @Override
+  public ChangePage readChanges(FeedCursor cursor, int targetBytes) {
+    session.checkBlockingAllowed();
+    return Futures.awaitResult(readChangesAsync(cursor, targetBytes));
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> readChangesAsync(FeedCursor cursor, int targetBytes) {
+    session.checkClusterId(cursor.clusterId(), "feed cursor");
+    if (targetBytes < 1) {
+      throw new IllegalArgumentException("targetBytes=" + targetBytes + " must be positive");
+    }
+    return session.wrapCall(ChangesCall.readChanges(session, cursor, targetBytes));
+  }
+}

@@ -1,0 +1,2 @@
+/** Creates, deletes and reads change feeds. */
+package io.intervalkv.client.internal.feed;

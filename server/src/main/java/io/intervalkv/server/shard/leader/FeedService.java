@@ -1,0 +1,262 @@
+package io.intervalkv.server.shard.leader;
+
+import io.intervalkv.protocol.FeedNamespaces;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.message.ChangedRow;
+import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
+import io.intervalkv.server.shard.ShardSettings;
+import io.intervalkv.server.shard.concurrency.CommandLog;
+import io.intervalkv.server.shard.concurrency.VersionBounds;
+import io.intervalkv.server.shard.replicated.FeedHistory;
+import io.intervalkv.server.shard.replicated.FeedLedger;
+import io.intervalkv.server.shard.replicated.FeedRecord;
+import io.intervalkv.server.shard.replicated.FeedState;
+import io.intervalkv.server.shard.replicated.ShardCommand;
+import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.NonceTable;
+import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.storage.state.RowQuery;
+import io.intervalkv.storage.state.ShardState;
+import io.intervalkv.storage.state.StoredRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a shard's change feeds. Reads return applied state only, and promise nothing themselves:
+ * the watermarks come from the commands that this class logs while the shard has a feed.
+ */
+final class FeedService {
+  private static final int ADVANCES_PER_MAINTENANCE_INTERVAL = 4;
+  private static final int MAX_PAGE_RECORD_COUNT = 512;
+  private static final int MAX_PAGE_BYTES = 512 << 10;
+
+  private final LoopContext loopContext;
+  private final ScopedEventLoop term;
+  private final ShardState store;
+  private final FeedLedger feeds;
+  private final CommandLog log;
+  private final VersionBounds bounds;
+  private final RetentionService retention;
+  private final RetentionClockDriver retentionClock;
+  private final NonceTable nonces;
+  private final long intervalNanos;
+  private final long lagMicros;
+  private boolean isAdvancing;
+
+  FeedService(
+      LoopContext loopContext,
+      ScopedEventLoop term,
+      ShardSettings settings,
+      ShardState store,
+      FeedLedger feeds,
+      CommandLog log,
+      VersionBounds bounds,
+      RetentionService retention,
+      RetentionClockDriver retentionClock) {
+    this.loopContext = loopContext;
+    this.term = term;
+    this.store = store;
+    this.feeds = feeds;
+    this.log = log;
+    this.bounds = bounds;
+    this.retention = retention;
+    this.retentionClock = retentionClock;
+    this.nonces = new NonceTable(loopContext.getEventLoop().getRandom(), Limits.MAX_FEED_COUNT);
+    this.intervalNanos =
+        settings.maintenanceInterval().toNanos() / ADVANCES_PER_MAINTENANCE_INTERVAL;
+    this.lagMicros = TimeUnit.NANOSECONDS.toMicros(2 * intervalNanos);
+  }
+
+  /** Logs {@link ShardCommand.AdvanceFeeds} periodically, for as long as the shard has a feed. */
+  void startAdvancing() {
+    if (!isAdvancing) {
+      advanceFeeds();
+    }
+  }
+
+  private void advanceFeeds() {
+    isAdvancing = !feeds.isEmpty();
+    if (!isAdvancing) {
+      return;
+    }
+    // A writer that must commit before this version, below an overwrite of its read, aborts.
+    long version = Math.max(0, loopContext.getPastClusterMicros() - lagMicros);
+    bounds.raiseShardReadVersion(version);
+    bounds.logBarrier(version);
+    log.appendCommand(
+            new ShardCommand.AdvanceFeeds(
+                version, retentionClock.getElapsedMicros(), retention.getMaxFeedAgeMicros()))
+        .runAfterApplied(
+            () ->
+                term.schedule(
+                    intervalNanos - term.getMonotonicNanos() % intervalNanos, this::advanceFeeds));
+  }
+
+  void handleRequest(Request.FeedRequest request, Responder responder) {
+    try {
+      FeedNamespaces.checkNamespace(request.namespace());
+    } catch (IllegalArgumentException exception) {
+      refuseRequest(responder, String.valueOf(exception.getMessage()));
+      return;
+    }
+    switch (request) {
+      case Request.UpdateFeed update -> updateFeed(update, responder);
+      case Request.OpenFeed open -> runAfterBarrier(() -> openFeed(open, responder));
+      case Request.ReadFeed read -> responder.reservePage(() -> readFeed(read, responder));
+    }
+  }
+
+  /** The commit of the barrier proves that no later leader has changed the feeds. */
+  private void runAfterBarrier(Runnable callback) {
+    bounds.logReportedVersion(0).runAfterWritten(callback);
+  }
+
+  private void updateFeed(Request.UpdateFeed request, Responder responder) {
+    long subjectId = request.namespace().hashCode();
+    if (request.retentionMicros() > Limits.MAX_FEED_RETENTION_MICROS) {
+      refuseRequest(responder,
+          "retentionMicros=%d exceeds %d"
+              .formatted(request.retentionMicros(), Limits.MAX_FEED_RETENTION_MICROS));
+    } else if (request.retentionMicros() > 0
+        && feeds.findFeed(request.namespace()) == null
+        && feeds.countFeeds() >= Limits.MAX_FEED_COUNT) {
+      refuseRequest(responder,
+          "the shard has the maximum of " + Limits.MAX_FEED_COUNT + " feeds");
+    } else if (nonces.admitRequest(subjectId, request, responder)) {
+      nonces.recordChange(subjectId);
+      long version = bounds.computeFreshVersion(0);
+      bounds.logBarrier(version);
+      log.appendCommand(new ShardCommand.SetFeed(request.namespace(), request.retentionMicros()))
+          .runAfterApplied(
+              () -> {
+                responder.sendReply(new Reply.VersionReply(version));
+                term.schedule(0, this::startAdvancing);
+              });
+      log.proposeOpenBatch();
+    }
+  }
+
+  private void openFeed(Request.OpenFeed request, Responder responder) {
+    FeedState feed = feeds.findFeed(request.namespace());
+    if (feed == null) {
+      responder.sendReply(createNotFound(request));
+      return;
+    }
+    FeedHistory.Checkpoint start = feed.history().findStart(request.afterVersion());
+    responder.sendReply(new Reply.FeedStart(feed.feedId(), start.sequence(), start.maxVersion()));
+  }
+
+  private void readFeed(Request.ReadFeed request, Responder responder) {
+    FeedState feed = feeds.findFeed(request.namespace());
+    if (feed != null && checkPosition(request, feed) == null) {
+      readRecords(request, feed, MAX_PAGE_RECORD_COUNT, responder);
+      return;
+    }
+    // The cursor may come from a later leader.
+    runAfterBarrier(
+        () -> {
+          Reply.Failure failure = checkPosition(request, feeds.findFeed(request.namespace()));
+          if (failure == null) {
+            readFeed(request, responder);
+          } else {
+            responder.sendReply(failure);
+          }
+        });
+  }
+
+  private static Reply.@Nullable Failure checkPosition(
+      Request.ReadFeed request, @Nullable FeedState feed) {
+    if (feed == null) {
+      return createNotFound(request);
+    }
+    if (feed.feedId() != request.feedId()) {
+      return createExpired(request, "it was deleted and created again");
+    }
+    if (request.sequence() > feed.nextSequence()) {
+      return createExpired(request, "it ends before the cursor, at " + feed.nextSequence());
+    }
+    return request.sequence() >= feed.history().getFirstSequence()
+        ? null
+        : createExpired(
+            request,
+            "it has dropped the changes through version %d, because they were older than its"
+                    .formatted(feed.history().findStart(0).maxVersion())
+                + " retention of %d s, or because a node's disk was almost full"
+                    .formatted(TimeUnit.MICROSECONDS.toSeconds(feed.retentionMicros())));
+  }
+
+  /** Reads by key, because a scan would make the store write its buffer for each page. */
+  private void readRecords(
+      Request.ReadFeed request, FeedState feed, int maxRecordCount, Responder responder) {
+    List<RowQuery> queries =
+        LongStream.range(request.sequence(), feed.nextSequence())
+            .limit(maxRecordCount)
+            .mapToObj(sequence -> new RowQuery(feeds.createKey(feed, sequence), Long.MAX_VALUE))
+            .toList();
+    if (queries.isEmpty()) {
+      responder.sendReply(createPage(request, feed, List.of()));
+      return;
+    }
+    int maxBytes =
+        queries.size() == 1 ? FeedRecord.MAX_BYTES : Math.min(request.targetBytes(), MAX_PAGE_BYTES);
+    store.readRows(
+        queries,
+        maxBytes,
+        maxBytes,
+        rows -> {
+          StoredRow firstRow = rows.getFirst();
+          if (firstRow.isAbsent()) {
+            // The retention has passed the record since the position was checked.
+            responder.sendReply(createExpired(request, "it has dropped the next record"));
+          } else if (firstRow.value() == null) {
+            responder.reserveValueBytes(
+                firstRow.valueLength(), () -> readRecords(request, feed, 1, responder));
+          } else {
+            responder.sendReply(createPage(request, feed, rows));
+          }
+        });
+  }
+
+  /** Returns the records of {@code rows} up to the first one whose value was not loaded. */
+  private static Reply.FeedPage createPage(
+      Request.ReadFeed request, FeedState feed, List<StoredRow> rows) {
+    List<ChangedRow> changes = new ArrayList<>();
+    long sequence = request.sequence();
+    long watermark = 0;
+    for (StoredRow row : rows) {
+      if (row.value() == null) {
+        break;
+      }
+      FeedRecord record = FeedRecord.decodeRow(row.value());
+      changes.addAll(record.changes());
+      watermark = record.watermark();
+      sequence++;
+    }
+    boolean isAtEnd = sequence == feed.nextSequence();
+    return new Reply.FeedPage(changes, sequence, isAtEnd ? feed.watermark() : watermark, isAtEnd);
+  }
+
+  private static Reply.Failure createNotFound(Request.FeedRequest request) {
+    return new Reply.Failure(
+        ErrorCode.FEED_NOT_FOUND,
+        "there is no feed of " + FeedNamespaces.describeNamespace(request.namespace()));
+  }
+
+  private static Reply.Failure createExpired(Request.ReadFeed request, String cause) {
+    return new Reply.Failure(
+        ErrorCode.FEED_EXPIRED,
+        "the feed of %s cannot continue at record %d: %s"
+            .formatted(
+                FeedNamespaces.describeNamespace(request.namespace()), request.sequence(), cause));
+  }
+
+  private static void refuseRequest(Responder responder, String message) {
+    responder.sendReply(new Reply.Failure(ErrorCode.INVALID_REQUEST, message));
+  }
+}

@@ -1,0 +1,111 @@
+package io.intervalkv.server.shard.replicated;
+
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.FeedNamespaces;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
+
+/**
+ * A shard's part of one change feed, apart from its {@link FeedRecord}s. Those have consecutive
+ * sequence numbers.
+ *
+ * @param feedId the index of the log entry that has created the feed
+ * @param retentionMicros 0 after the feed's deletion, while some of its rows remain
+ * @param deletedSequence the rows before this one are deleted. It follows {@code history} in steps.
+ * @param maxVersion at or above each change that precedes {@code nextSequence}
+ * @param watermark no record from {@code nextSequence} on has a change at or below this version
+ */
+public record FeedState(
+    String namespace,
+    long feedId,
+    long retentionMicros,
+    FeedHistory history,
+    long deletedSequence,
+    long nextSequence,
+    long maxVersion,
+    long watermark)
+    implements Encodable {
+  /** Bounds the deletions of one command, beyond twice the records since the previous one. */
+  private static final int BASE_DELETION_COUNT = 512;
+
+  private static final int LOW_SPACE_DELETION_COUNT = 4096;
+
+  public boolean isDeleted() {
+    return retentionMicros == 0;
+  }
+
+  boolean coversKey(Key key) {
+    return !isDeleted()
+        && (namespace.equals(FeedNamespaces.ALL) || namespace.equals(key.getNamespace()));
+  }
+
+  FeedState withRetention(long newMicros) {
+    return new FeedState(
+        namespace, feedId, newMicros, history, deletedSequence, nextSequence, maxVersion, watermark);
+  }
+
+  /** Returns the state after one more record, whose highest change has {@code recordVersion}. */
+  FeedState addRecord(long recordVersion) {
+    return new FeedState(
+        namespace,
+        feedId,
+        retentionMicros,
+        history,
+        deletedSequence,
+        nextSequence + 1,
+        Math.max(maxVersion, recordVersion),
+        watermark);
+  }
+
+  /** Applies the retention, and counts some more of the expired rows as deleted. */
+  FeedState advanceTo(ShardCommand.AdvanceFeeds command, long newWatermark) {
+    FeedHistory.Checkpoint last = history.checkpoints().getLast();
+    long maxDeletionCount =
+        2 * (nextSequence - last.sequence())
+            + (command.maxAgeMicros() < Limits.MAX_FEED_RETENTION_MICROS
+                ? LOW_SPACE_DELETION_COUNT
+                : BASE_DELETION_COUNT);
+    FeedHistory.Checkpoint present =
+        new FeedHistory.Checkpoint(
+            Math.max(command.elapsedMicros(), last.elapsedMicros()),
+            nextSequence,
+            maxVersion);
+    FeedHistory newHistory =
+        history.advanceTo(present, Math.min(retentionMicros, command.maxAgeMicros()));
+    return new FeedState(
+        namespace,
+        feedId,
+        retentionMicros,
+        newHistory,
+        Math.min(newHistory.getFirstSequence(), deletedSequence + maxDeletionCount),
+        nextSequence,
+        maxVersion,
+        Math.max(watermark, newWatermark));
+  }
+
+  @Override
+  public void encode(BinaryWriter writer) {
+    writer.writeString(namespace);
+    writer.writeVarLong(feedId);
+    writer.writeVarLong(retentionMicros);
+    history.encode(writer);
+    writer.writeVarLong(deletedSequence);
+    writer.writeVarLong(nextSequence);
+    writer.writeVarLong(maxVersion);
+    writer.writeVarLong(watermark);
+  }
+
+  static FeedState decode(BinaryReader reader) {
+    return new FeedState(
+        reader.readString(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        FeedHistory.decode(reader),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong());
+  }
+}

@@ -1,0 +1,207 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.intervalkv.client.Change;
+import io.intervalkv.client.ChangeFeeds;
+import io.intervalkv.client.ChangePage;
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.FeedCursor;
+import io.intervalkv.client.FeedExpiredException;
+import io.intervalkv.client.FeedNotFoundException;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.client.Value;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.storage.engine.DiskSpace;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ChangeFeedTest extends ScriptedClusterFixture {
+  private static final String NAMESPACE = Key.DEFAULT_NAMESPACE;
+  private static final Duration DAY = Duration.ofDays(1);
+  private static final long DISK_BYTES = 400L << 20;
+
+  private final ChangeFeeds feeds = database.getFeeds();
+  private FeedCursor cursor = createFeed(NAMESPACE, DAY);
+
+  @Test
+  void reportsPutsAddsAndDeletesOfItsNamespaceOnly() {
+    Key key = keys.getFirst();
+    Key counter = keys.getLast();
+    FeedCursor allCursor = createFeed(ChangeFeeds.ALL_NAMESPACES, DAY);
+    long putVersion =
+        commitWrites(
+            transaction -> {
+              transaction.put(key, VALUE);
+              transaction.putCounter(counter, 5);
+              transaction.put(key.withNamespace("other"), VALUE);
+            });
+    long addVersion = commitWrites(transaction -> transaction.add(counter, 2, 0, 10));
+    long deleteVersion = commitWrites(transaction -> transaction.delete(key));
+
+    assertThat(readChanges(Duration.ofSeconds(3)))
+        .containsExactlyInAnyOrder(
+            new Change(key, putVersion, new Value.Bytes(VALUE)),
+            new Change(counter, putVersion, new Value.Counter(5)),
+            new Change(counter, addVersion, new Value.Counter(7)),
+            new Change(key, deleteVersion, null));
+    assertThat(cursor.getWatermark()).isGreaterThan(deleteVersion);
+    cursor = allCursor;
+    assertThat(readChanges(Duration.ZERO)).hasSize(5);
+  }
+
+  @Test
+  void holdsTheWatermarkBelowAVoteThatStaysUndecided() {
+    FeedCursor otherCursor = createFeed("other", DAY);
+    FrameRule decisions =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.isRequest(Request.Decide.class) || frame.isRequest(Request.Resolve.class));
+    long version = commitWrites(transaction -> keys.forEach(key -> transaction.put(key, VALUE)));
+
+    assertThat(readChanges(Duration.ofSeconds(5))).isEmpty();
+    assertThat(cursor.getWatermark()).isLessThan(version);
+    assertThat(readPage(otherCursor).nextCursor().getWatermark()).isGreaterThan(version);
+
+    decisions.releaseFrames();
+    assertThat(readChanges(Duration.ofSeconds(2))).hasSize(2);
+    assertThat(cursor.getWatermark()).isGreaterThan(version);
+  }
+
+  @Test
+  void abortsAWriterThatCouldOnlyCommitBelowTheWatermark() {
+    Transaction writer = database.beginTransaction();
+    cluster.waitForResult(writer.getAsync(keys.getFirst()));
+    long version = commitWrites(transaction -> transaction.put(keys.getFirst(), VALUE));
+    readChanges(Duration.ofSeconds(3));
+    assertThat(cursor.getWatermark()).isGreaterThan(version);
+
+    writer.put(keys.getLast(), VALUE);
+
+    assertThat(cluster.waitForResult(writer.commitAsync())).isInstanceOf(CommitResult.Aborted.class);
+  }
+
+  @Test
+  void expiresACursorAfterTheRetentionAndNotBefore() {
+    cluster.waitForResult(feeds.createFeedAsync(NAMESPACE, Duration.ofSeconds(20)));
+    long version = commitWrites(transaction -> transaction.put(keys.getFirst(), VALUE));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(19));
+    FeedCursor laterCursor = readPage(cursor).nextCursor();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+
+    assertFailure(readPageAsync(cursor), FeedExpiredException.class, "retention of 20 s");
+    assertFailure(
+        feeds.createCursorAsync(NAMESPACE, version - 1),
+        FeedExpiredException.class,
+        "only the changes above version " + version);
+    assertThat(readPage(laterCursor).changes()).isEmpty();
+    assertThat(cluster.waitForResult(feeds.createCursorAsync(NAMESPACE)).getWatermark())
+        .isEqualTo(version);
+  }
+
+  @Test
+  void dropsOnlyOldChangesWhileADiskIsAlmostFull() {
+    commitWrites(transaction -> transaction.put(keys.getFirst(), VALUE));
+    FeedCursor oldCursor = cursor;
+    readChanges(Duration.ofSeconds(50));
+    commitWrites(transaction -> transaction.put(keys.getFirst(), VALUE));
+
+    cluster
+        .getNodes()
+        .getLast()
+        .getDisk()
+        .engines()
+        .forEach(engine -> engine.setDiskSpace(new DiskSpace(DISK_BYTES / 5, DISK_BYTES)));
+
+    assertThat(readChanges(Duration.ofSeconds(10))).hasSize(1);
+    assertFailure(readPageAsync(oldCursor), FeedExpiredException.class, "disk was almost full");
+  }
+
+  @Test
+  void refusesACursorOfADeletedFeedAlsoAfterItsCreation() {
+    cluster.waitForResult(feeds.deleteFeedAsync(NAMESPACE));
+    assertFailure(readPageAsync(cursor), FeedNotFoundException.class, "namespace \"default\"");
+
+    commitWrites(transaction -> transaction.put(keys.getFirst(), VALUE));
+    FeedCursor newCursor = createFeed(NAMESPACE, DAY);
+
+    assertFailure(readPageAsync(cursor), FeedExpiredException.class, "deleted and created again");
+    assertThat(readPage(newCursor).changes()).isEmpty();
+  }
+
+  @Test
+  void boundsPagesOfTheLargestValues() {
+    byte[] value = new byte[Limits.MAX_VALUE_BYTES];
+    commitWrites(transaction -> keys.forEach(key -> transaction.put(key, value)));
+    commitWrites(transaction -> keys.forEach(key -> transaction.put(key, value)));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+
+    ChangePage page = readPage(cursor);
+
+    assertThat(page.changes()).map(Change::key).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(page.isCaughtUp()).isFalse();
+    assertThat(readPage(page.nextCursor()).changes())
+        .map(Change::value)
+        .containsExactly(new Value.Bytes(value), new Value.Bytes(value));
+  }
+
+  @Test
+  void refusesADamagedCursorAndInvalidArguments() {
+    String text = cursor.toString();
+    for (int index = 0; index < text.length() - 1; index++) {
+      StringBuilder damaged = new StringBuilder(text);
+      damaged.setCharAt(index, text.charAt(index) == 'A' ? '_' : 'A');
+      for (String input : List.of(damaged.toString(), text.substring(0, index))) {
+        assertThatThrownBy(() -> FeedCursor.parse(input)).hasMessageContaining("not a feed cursor");
+      }
+    }
+    assertThatThrownBy(() -> cursor.divide(cursor.positions().size() + 1))
+        .hasMessageContaining("partCount");
+    assertThatThrownBy(() -> feeds.createFeedAsync(NAMESPACE, Duration.ofDays(31)))
+        .hasMessageContaining("at most 30 days");
+    assertThatThrownBy(() -> feeds.createFeedAsync(Key.IDEMPOTENCY_NAMESPACE, DAY))
+        .hasMessageContaining("reserved");
+  }
+
+  private FeedCursor createFeed(String namespace, Duration retention) {
+    cluster.waitForResult(feeds.createFeedAsync(namespace, retention));
+    return cluster.waitForResult(feeds.createCursorAsync(namespace));
+  }
+
+  private long commitWrites(Consumer<Transaction> writer) {
+    Transaction transaction = database.beginTransaction();
+    writer.accept(transaction);
+    return ((CommitResult.Committed) cluster.waitForResult(transaction.commitAsync())).version();
+  }
+
+  private CompletableFuture<ChangePage> readPageAsync(FeedCursor start) {
+    return feeds.readChangesAsync(start, ChangeFeeds.DEFAULT_PAGE_BYTES);
+  }
+
+  private ChangePage readPage(FeedCursor start) {
+    return cluster.waitForResult(readPageAsync(start));
+  }
+
+  /** Waits for {@code delay}, and moves {@link #cursor} to the end of its feed. */
+  private List<Change> readChanges(Duration delay) {
+    cluster.getScheduler().advanceTime(delay);
+    ChangePage page = readPage(cursor);
+    assertThat(page.isCaughtUp()).isTrue();
+    cursor = page.nextCursor();
+    return page.changes();
+  }
+
+  private void assertFailure(
+      CompletableFuture<?> result, Class<? extends Exception> expectedType, String expectedText) {
+    cluster.waitUntil("the call has ended", result::isDone);
+    assertThatThrownBy(result::get).cause().isInstanceOf(expectedType).hasMessageContaining(expectedText);
+  }
+}
