@@ -1,5 +1,7 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.protocol.Key;
+import io.intervalkv.client.Change;
 import com.google.gson.JsonPrimitive;
 import io.intervalkv.client.Value;
 import io.intervalkv.protocol.codec.BinaryWriter;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes rows as JSON Lines. A byte string is text if it is printable UTF-8, or else Base64. The
  * output is built as bytes, because a page in a {@code StringWriter} needs three more copies.
  */
-final class JsonLineEncoder {
+public final class JsonLineEncoder {
   private static final int LINE_OVERHEAD_BYTES = 80;
 
   private JsonLineEncoder() {}
@@ -23,20 +25,37 @@ final class JsonLineEncoder {
     BinaryWriter output =
         new BinaryWriter((int) Row.sumSizeBytes(rows) / 3 * 4 + LINE_OVERHEAD_BYTES * rows.size());
     for (Row row : rows) {
-      writeRawText(output, "{\"namespace\":");
-      writeString(output, row.key().getNamespace());
-      writeField(output, "partition", row.key().getPartition());
-      byte[] sort = row.key().getSort();
-      if (sort.length > 0) {
-        writeField(output, "sort", sort);
-      }
-      switch (row.value()) {
-        case Value.Bytes(byte[] bytes) -> writeField(output, "value", bytes);
-        case Value.Counter(long counter) -> writeRawText(output, ",\"counter\":" + counter);
-      }
-      writeRawText(output, "}\n");
+      writeRawText(output, "{");
+      writeRow(output, row.key(), row.value());
     }
     return ByteBuffer.wrap(output.getBuffer(), 0, output.getSize());
+  }
+
+  /** Encodes each change like a row, with its version. */
+  public static byte[] encodeChanges(List<Change> changes) {
+    BinaryWriter output = new BinaryWriter();
+    for (Change change : changes) {
+      writeRawText(output, "{\"version\":" + change.version() + ",");
+      writeRow(output, change.key(), change.value());
+    }
+    return output.toByteArray();
+  }
+
+  /** Writes the remaining fields of a line, and ends it. */
+  private static void writeRow(BinaryWriter output, Key key, @Nullable Value value) {
+    writeRawText(output, "\"namespace\":");
+    writeString(output, key.getNamespace());
+    writeField(output, "partition", key.getPartition());
+    byte[] sort = key.getSort();
+    if (sort.length > 0) {
+      writeField(output, "sort", sort);
+    }
+    switch (value) {
+      case null -> writeRawText(output, ",\"deleted\":true");
+      case Value.Bytes(byte[] bytes) -> writeField(output, "value", bytes);
+      case Value.Counter(long counter) -> writeRawText(output, ",\"counter\":" + counter);
+    }
+    writeRawText(output, "}\n");
   }
 
   private static void writeField(BinaryWriter output, String name, byte[] bytes) {

@@ -29,9 +29,13 @@ public final class ClientOptions {
     return connectOptions.getConnectString();
   }
 
-  public Database connect() {
+  public Duration getTimeout() {
     ArgumentChecks.checkRange("--timeout", timeoutSeconds, 0.001, 86_400);
-    Duration timeout = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+    return Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+  }
+
+  public Database connect() {
+    Duration timeout = getTimeout();
     Duration statusTimeout =
         Collections.min(List.of(timeout, DatabaseOptions.DEFAULT.statusTimeout()));
     return Database.connect(

@@ -1,5 +1,7 @@
 package io.intervalkv.cli;
 
+import io.intervalkv.cli.feed.ChangesCommand;
+import io.intervalkv.cli.feed.FeedCommand;
 import io.intervalkv.cli.data.AddCommand;
 import io.intervalkv.cli.data.DeleteCommand;
 import io.intervalkv.cli.data.GetCommand;
@@ -55,6 +57,8 @@ public final class Main {
           AddCommand.class,
           ScanCommand.class,
           OutcomeCommand.class,
+          FeedCommand.class,
+          ChangesCommand.class,
           StatusCommand.class,
           LocateCommand.class,
           UndecidedCommand.class,

@@ -6,6 +6,7 @@ import static io.intervalkv.cli.Commands.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.Consumer;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.intervalkv.client.CommitResult;
@@ -74,6 +75,45 @@ class ClientCommandsTest {
     CommandResult secondDelete = runClient("delete", "bin/1", "--json");
     assertThat(secondDelete.exitCode()).isEqualTo(ExitCode.KEY_ABSENT);
     assertThat(secondDelete.getStdout()).isEqualTo("{\"found\":false}\n");
+  }
+
+  @Test
+  void printsTheChangesOfAFeedAndContinuesAtItsCursor() {
+    Key key = Key.of("bin/1").withNamespace("fed");
+    runClient("changes", "fed").assertError(ExitCode.FAILURE, "no feed of namespace \"fed\"");
+    runClient("feed", "create", "fed").assertSuccess();
+    long version = commitWrite(transaction -> transaction.put(key, new byte[] {0}));
+
+    List<String> lines = runClient("changes", "fed").assertSuccess().lines().toList();
+
+    String line = "{\"version\":%d,\"namespace\":\"fed\",\"partition\":\"bin/1\",%s}";
+    assertThat(lines)
+        .filteredOn(text -> !text.startsWith("{\"watermark\""))
+        .containsExactly(line.formatted(version, "\"value_base64\":\"AA==\""));
+    JsonObject last = JsonParser.parseString(lines.getLast()).getAsJsonObject();
+    assertThat(last.get("watermark").getAsLong()).isGreaterThanOrEqualTo(version);
+
+    String cursor = last.get("cursor").getAsString();
+    long deleteVersion = commitWrite(transaction -> transaction.delete(key));
+    assertThat(runClient("changes", "fed", "--cursor", cursor).assertSuccess().lines())
+        .filteredOn(text -> !text.startsWith("{\"watermark\""))
+        .containsExactly(line.formatted(deleteVersion, "\"deleted\":true"));
+    runClient("changes", "other", "--cursor", cursor).assertError(ExitCode.USAGE_ERROR, "belongs");
+    runClient("feed", "delete", "fed").assertSuccess();
+    runClient("changes", "fed", "--cursor", cursor, "--follow")
+        .assertError(ExitCode.FAILURE, "no feed");
+  }
+
+  private static long commitWrite(Consumer<Transaction> writer) {
+    return database
+        .runTransactionForResult(
+            LONG_TIMEOUT,
+            transaction -> {
+              writer.accept(transaction);
+              return true;
+            })
+        .commitVersion()
+        .orElseThrow();
   }
 
   @Test

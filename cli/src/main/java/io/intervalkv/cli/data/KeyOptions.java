@@ -70,7 +70,7 @@ public final class KeyOptions {
   }
 
   /** The JVM replaces undecodable bytes of an argument, so distinct keys would collide. */
-  private static String checkDecoded(String argumentName, String text) {
+  public static String checkDecoded(String argumentName, String text) {
     if (text.indexOf('\uFFFD') >= 0) {
       throw new IllegalArgumentException(
           argumentName + " is not valid UTF-8 or contains U+FFFD; use --hex");

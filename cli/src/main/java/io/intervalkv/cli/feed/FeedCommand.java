@@ -1,0 +1,85 @@
+package io.intervalkv.cli.feed;
+
+import com.google.gson.JsonObject;
+import io.intervalkv.cli.ClientOptions;
+import io.intervalkv.cli.ExitCode;
+import io.intervalkv.client.ChangeFeeds;
+import io.intervalkv.client.Database;
+import io.intervalkv.protocol.ArgumentChecks;
+import io.intervalkv.protocol.FeedNamespaces;
+import io.intervalkv.protocol.Limits;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "feed",
+    description = "Create or delete the change feed of a namespace.",
+    subcommands = {FeedCommand.Create.class, FeedCommand.Delete.class})
+public final class FeedCommand {
+  @Command(
+      name = "create",
+      sortOptions = false,
+      description = "Record the changes of a namespace from now on, or set its feed's retention.")
+  static final class Create implements Callable<Integer> {
+    @Mixin FeedOptions feedOptions;
+
+    @Option(
+        names = "--retention",
+        paramLabel = "SECONDS",
+        description = "How long a change stays readable. Default: 86400. At most 30 days.")
+    long retentionSeconds = ChangeFeeds.DEFAULT_RETENTION.toSeconds();
+
+    @Mixin ClientOptions clientOptions;
+
+    @Override
+    public Integer call() {
+      ArgumentChecks.checkRange(
+          "--retention",
+          retentionSeconds,
+          1,
+          TimeUnit.MICROSECONDS.toSeconds(Limits.MAX_FEED_RETENTION_MICROS));
+      String namespace = feedOptions.getNamespace();
+      try (Database database = clientOptions.connect()) {
+        database.getFeeds().createFeed(namespace, Duration.ofSeconds(retentionSeconds));
+      }
+      return printResult(clientOptions, namespace, retentionSeconds);
+    }
+  }
+
+  @Command(
+      name = "delete",
+      sortOptions = false,
+      description = "Delete the feed of a namespace, with its recorded changes.")
+  static final class Delete implements Callable<Integer> {
+    @Mixin FeedOptions feedOptions;
+    @Mixin ClientOptions clientOptions;
+
+    @Override
+    public Integer call() {
+      String namespace = feedOptions.getNamespace();
+      try (Database database = clientOptions.connect()) {
+        database.getFeeds().deleteFeed(namespace);
+      }
+      return printResult(clientOptions, namespace, 0);
+    }
+  }
+
+  private static int printResult(ClientOptions options, String namespace, long retentionSeconds) {
+    String subject = FeedNamespaces.describeNamespace(namespace);
+    if (options.isJson) {
+      JsonObject fields = new JsonObject();
+      fields.addProperty("namespace", namespace);
+      fields.addProperty("retention_seconds", retentionSeconds);
+      ClientOptions.printJson(fields);
+    } else if (retentionSeconds == 0) {
+      System.out.println("There is now no feed of " + subject + ".");
+    } else {
+      System.out.println("The feed of " + subject + " keeps changes for " + retentionSeconds + " s.");
+    }
+    return ExitCode.SUCCESS;
+  }
+}
