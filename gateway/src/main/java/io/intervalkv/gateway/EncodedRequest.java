@@ -1,5 +1,6 @@
 package io.intervalkv.gateway;
 
+import io.intervalkv.gateway.v1.ReadChangesRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
@@ -114,6 +115,10 @@ record EncodedRequest(ByteString bytes) {
 
   GetOutcomeRequest parseOutcomeQuery() {
     return parseMessage(GetOutcomeRequest.parser(), Schema.FLAT).message();
+  }
+
+  ReadChangesRequest parseChangesQuery() {
+    return parseMessage(ReadChangesRequest.parser(), Schema.FLAT).message();
   }
 
   private <T> Parsed<T> parseMessage(Parser<T> parser, Schema schema) {

@@ -35,6 +35,7 @@ final class GatewayService implements BindableService {
     return ServerServiceDefinition.builder(GatewayGrpc.SERVICE_NAME)
         .addMethod(defineMethod(GatewayGrpc.getTransactMethod(), TransactionStream::new))
         .addMethod(defineMethod(GatewayGrpc.getGetOutcomeMethod(), OutcomeCall::new))
+        .addMethod(defineMethod(GatewayGrpc.getReadChangesMethod(), ReadChangesCall::new))
         .build();
   }
 

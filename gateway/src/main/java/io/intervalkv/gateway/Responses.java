@@ -2,6 +2,10 @@ package io.intervalkv.gateway;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import io.intervalkv.client.ChangePage;
+import io.intervalkv.client.Change;
+import io.intervalkv.client.FeedExpiredException;
+import io.intervalkv.client.FeedNotFoundException;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.DatabaseOverloadedException;
@@ -54,6 +58,27 @@ final class Responses {
         .forEach(row -> rows.addRows(encodeRow(row).setSort(unsafeWrap(row.key().getSort()))));
     page.continuation().ifPresent(query -> rows.setContinuation(encodeScan(query)));
     return rows.build();
+  }
+
+  static io.intervalkv.gateway.v1.ChangePage encodeChanges(ChangePage page) {
+    return io.intervalkv.gateway.v1.ChangePage.newBuilder()
+        .addAllChanges(page.changes().stream().map(Responses::encodeChange).toList())
+        .setCursor(page.nextCursor().toString())
+        .setWatermark(page.nextCursor().getWatermark())
+        .setCaughtUp(page.isCaughtUp())
+        .build();
+  }
+
+  private static io.intervalkv.gateway.v1.Change encodeChange(Change change) {
+    var message =
+        io.intervalkv.gateway.v1.Change.newBuilder()
+            .setKey(encodeKey(change.key()))
+            .setVersion(change.version());
+    return switch (change.value()) {
+      case null -> message.build();
+      case Value.Bytes bytes -> message.setData(unsafeWrap(bytes.bytes())).build();
+      case Value.Counter counter -> message.setCounter(counter.value()).build();
+    };
   }
 
   static Committed encodeCommit(TransactionResult<byte[]> result) {
@@ -113,6 +138,8 @@ final class Responses {
             case NOT_A_COUNTER -> Code.NOT_A_COUNTER;
             default -> Code.BOUND_VIOLATED;
           };
+      case FeedNotFoundException _ -> Code.FEED_NOT_FOUND;
+      case FeedExpiredException _ -> Code.FEED_EXPIRED;
       case SnapshotTooOldException _ -> Code.SNAPSHOT_TOO_OLD;
       case IdempotencyMismatchException _ -> Code.IDEMPOTENCY_MISMATCH;
       default -> Code.FAILED;

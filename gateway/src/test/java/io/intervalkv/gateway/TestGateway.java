@@ -2,6 +2,8 @@ package io.intervalkv.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.gateway.v1.ReadChangesResponse;
+import io.intervalkv.gateway.v1.ReadChangesRequest;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -135,6 +137,10 @@ final class TestGateway implements AutoCloseable {
     call.write(new EncodedRequest(bytes));
     call.halfClose();
     return call.read(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  ReadChangesResponse readChanges(ReadChangesRequest.Builder request) throws StatusException {
+    return GatewayGrpc.newBlockingV2Stub(channel).readChanges(request.build());
   }
 
   GetOutcomeResponse getOutcome(String id) throws StatusException {
