@@ -61,7 +61,7 @@ public record Verification(
    * Loads a cluster into which someone else injects faults.
    *
    * @param hasBackups whether to run the checks that read all rows of the cluster: backup, restore,
-   *     export, import and the comparison of replicas
+   *     export, import, change feeds and the comparison of replicas
    */
   public Report verifyRunningCluster(String connectString, boolean hasBackups) throws IOException {
     return recordAndCheck(connectString, null, hasBackups);
@@ -106,6 +106,9 @@ public record Verification(
               progress.accept(
                   "%5d s  %s".formatted(TimeUnit.NANOSECONDS.toSeconds(recorder.getNanos()), line));
       SplittableRandom random = new SplittableRandom(seed);
+      if (hasBackups) {
+        load.startFeeds(new SplittableRandom(seed).split());
+      }
       load.start(requestsPerSecond, random.split());
       if (hasBackups) {
         load.startBackups(new SplittableRandom(seed).split());
@@ -128,6 +131,7 @@ public record Verification(
       }
       load.runFinalPhase(isClusterIntact ? FINAL_PHASE_TIMEOUT : PROGRESS_PERIOD, timedProgress);
       if (hasBackups && isClusterIntact) {
+        load.finishFeeds(timedProgress);
         timedProgress.accept("final phase: comparing replicas");
         recorder.record(compareReplicas(connectString));
         load.loadLastCopies(timedProgress);

@@ -1,5 +1,8 @@
 package io.intervalkv.verification.load;
 
+import java.util.Objects;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import io.intervalkv.bench.cluster.TimeDoubtProbe;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.verification.history.Attempt;
@@ -18,6 +21,7 @@ public final class Load implements AutoCloseable {
   private static final int WARM_UP_REQUEST_COUNT = 100;
   private static final Duration MAX_WARM_UP_DURATION = Duration.ofSeconds(10);
   private static final Duration MIN_BACKUP_PERIOD = Duration.ofSeconds(10);
+  private static final Duration MIN_FEED_PERIOD = Duration.ofSeconds(2);
   private static final Duration LARGE_UPDATE_PERIOD = Duration.ofSeconds(3);
   private static final Duration PLACEMENT_POLL_PERIOD = Duration.ofMillis(500);
 
@@ -35,6 +39,7 @@ public final class Load implements AutoCloseable {
   private final RequestMix requestMix;
   private final TimeDoubtProbe timeDoubtProbe;
   private final List<CopyReader> copyReaders = new ArrayList<>();
+  private @Nullable FeedReader feedReader;
   private volatile boolean isStopped;
 
   /** Connects the sessions. {@code namespace} must be empty in the cluster. */
@@ -101,6 +106,25 @@ public final class Load implements AutoCloseable {
             gateway.restart();
           }
         });
+  }
+
+  /** Follows the run's rows through change feeds. It must precede {@link #start}. */
+  public void startFeeds(SplittableRandom random) {
+    FeedReader reader = new FeedReader(this, recorder, random);
+    feedReader = reader;
+    startLoop(
+        () -> {
+          // Each comparison reads all keys, so the period grows with their count.
+          if (sleepUntil(
+              recorder.getNanos() + Math.max(MIN_FEED_PERIOD.toNanos(), recorder.getNanos() / 30))) {
+            reader.compareNextWatermark();
+          }
+        });
+  }
+
+  /** Records the copy of {@link #startFeeds}, after the last commit. */
+  public void finishFeeds(Consumer<String> progress) throws IOException {
+    Objects.requireNonNull(feedReader).recordFinalCopy(progress);
   }
 
   /** Backs up and exports the whole cluster into temporary directories until the load stops. */
@@ -230,6 +254,9 @@ public final class Load implements AutoCloseable {
     stop();
     pinnedSnapshotReaders.forEach(PinnedSnapshotReader::close);
     copyReaders.forEach(CopyReader::close);
+    if (feedReader != null) {
+      feedReader.close();
+    }
     gatewayCaller.close();
     gateway.close();
     sessions.forEach(Session::close);
