@@ -100,6 +100,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 ## Operations
 
 - [Backup, restore, export and import](backup.md)
+- [Change feed](change-feed.md)
 - [Locking a cluster for a restore, and protecting rows from an import](restore-lock.md)
 - [Mutual TLS](tls.md)
 - [Certificate checks and the role `monitor`](certificate-checks.md)

@@ -59,7 +59,16 @@ Under low disk space, feeds shrink to the version retention, as pins do. Shrinki
 
 ## Tests
 
-RESULTS
+In the simulator, random sessions take turns as the consumer, with divided cursors and small pages. Its copy is checked against the history at each watermark and just before each change, which exposes a missing
+intermediate version, and against a snapshot. 290 seeds passed at the first attempt, with 105,000 changes, 10,900 snapshots, 157 expired cursors, 1,458 repairs and 873 reports of a completed move.
+
+| Mutation | Failed seeds, of 12 |
+|---|---:|
+| The watermark ignores undecided votes and unsettled adds | 5 |
+| The leader does not raise the shard's read version | 1 |
+| A page omits every 50th record | 7 |
+
+`verify` makes the same comparison with snapshots. It ran only for the length of `VerificationRunTest`.
 
 ## Left open
 

@@ -62,3 +62,14 @@ A third reader checked those two, and one fixture:
 | The successor in `ClusterClockTest` | As strict for the new contract, but incomplete; extended | It needs one more sample without synchronization, and the same bounds afterwards. Nothing required that the lower bound stays, which was the reason for the change. An assertion now does |
 | `HealthReportTest.countsNoLeaderWithHungDisk` | Weaker, and restored | The wait let the report come up to 60 s later, and let the leader not serve for that long. The report is now also checked at the original 10 s, and the wait must end within 5 s |
 | The fixture of `HistoryCheckerTest` | As strict | Its new `Fault` event is read only by the count of faults and by the limit on exemptions, which `RealTimeOrderTest` covers. But each kill of the gateway is such an event without a `Repair`, so with `--connect` that limit ends at the first kill |
+
+## Cluster ids, upgrades and old pins
+
+A model that wrote none of `29513422`, `e0501688` and `5e9ce431` read their diffs. It ran no mutation.
+
+| Test or tool | Verdict | Evidence |
+|---|---|---|
+| The simulated operator's cluster id | Stricter | Every node used to get the id. Now half get none, and the operator adds it only after the faults, to an empty node without a running contact or with an unverifiable one. A bug that blocks any other join fails the run |
+| `ProtocolObserver` | As strict for the old requests | Only the new `FinalizeUpgrade` may also get `INVALID_REQUEST`, which is its documented refusal. The exemption accepts any reason, but a run fails unless the finalization succeeds after the faults |
+| `ShardRetentionTest.expiresAPinOfTheFirstReleaseAtItsClusterTime` | As strict, and it covers the migration | It checks the same boundary through a real leader, to 1 ms instead of 1 µs. The old test also showed that the elapsed time did not affect such a pin, which no longer holds by design |
+| The maps in `MetadataCommand.csv` and `Frame.csv` | As strict | The old bytes stay, and new valid inputs keep the round trip. An old map is no longer encoded, so its round trip had to go; the corpus test checks its shard count, and `ClusterMapTest` its id, format and releases |
