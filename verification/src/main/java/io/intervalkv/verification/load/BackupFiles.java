@@ -1,5 +1,10 @@
 package io.intervalkv.verification.load;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
+import java.io.SequenceInputStream;
+import java.io.InputStream;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -20,7 +25,8 @@ import java.util.zip.CRC32C;
 
 /** Parses a backup as docs/backup.md specifies it, without the product's own parser. */
 record BackupFiles(Path path) implements ClusterCopy {
-  private static final int FORMAT_VERSION = 1;
+  private static final int ROWS_TYPE = 1;
+  private static final int TRAILER_TYPE = 2;
 
   @Override
   public String getCreateCommand() {
@@ -54,7 +60,8 @@ record BackupFiles(Path path) implements ClusterCopy {
     JsonArray files = readManifest().getAsJsonArray("files");
     for (int index = 0; index < files.size(); index++) {
       Path file = path.resolve("rows-%05d.bin".formatted(index));
-      long rowCount = visitFile(file, visitor);
+      long byteCount = files.get(index).getAsJsonObject().get("byte_count").getAsLong();
+      long rowCount = visitFile(file, openSegments(file, index, byteCount), byteCount, visitor);
       if (rowCount != files.get(index).getAsJsonObject().get("row_count").getAsLong()) {
         throw new IOException(file + " has " + rowCount + " rows, not " + files.get(index));
       }
@@ -67,22 +74,41 @@ record BackupFiles(Path path) implements ClusterCopy {
         .getAsJsonObject("content");
   }
 
-  private static long visitFile(Path file, BiConsumer<Key, Value> visitor) throws IOException {
+  /** Opens the segments of a file. Each one after {@code firstSegment} has its offset as its name. */
+  private List<InputStream> openSegments(Path firstSegment, int fileIndex, long byteCount)
+      throws IOException {
+    List<InputStream> segments = new ArrayList<>();
+    for (long offset = 0; offset < byteCount; ) {
+      Path segment =
+          offset == 0 ? firstSegment : path.resolve("rows-%05d-%013d.bin".formatted(fileIndex, offset));
+      if (Files.size(segment) == 0) {
+        throw new IOException(segment + " is empty");
+      }
+      segments.add(Files.newInputStream(segment));
+      offset += Files.size(segment);
+    }
+    return segments;
+  }
+
+  private static long visitFile(
+      Path file, List<InputStream> segments, long byteCount, BiConsumer<Key, Value> visitor)
+      throws IOException {
     long rowCount = 0;
     try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+        new DataInputStream(new BufferedInputStream(new SequenceInputStream(Collections.enumeration(segments))))) {
       int checksum = 0;
-      for (long remainingBytes = Files.size(file); remainingBytes > 0; ) {
+      for (long remainingBytes = byteCount; remainingBytes > 0; ) {
         byte[] payload = input.readNBytes(input.readInt());
         CRC32C expectedChecksum = new CRC32C();
         expectedChecksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(checksum).array());
         expectedChecksum.update(payload);
         checksum = input.readInt();
         ByteBuffer rows = ByteBuffer.wrap(payload);
-        if (checksum != (int) expectedChecksum.getValue() || rows.get() != FORMAT_VERSION) {
+        int type = rows.get();
+        if (checksum != (int) expectedChecksum.getValue() || (type != ROWS_TYPE && type != TRAILER_TYPE)) {
           throw new IOException(file + " has an invalid block after row " + rowCount);
         }
-        for (; rows.hasRemaining(); rowCount++) {
+        for (; type == ROWS_TYPE && rows.hasRemaining(); rowCount++) {
           String namespace = new String(readString(rows), StandardCharsets.UTF_8);
           visitor.accept(
               Key.of(
@@ -94,6 +120,9 @@ record BackupFiles(Path path) implements ClusterCopy {
                   : new Value.Counter(rows.getLong()));
         }
         remainingBytes -= payload.length + 2L * Integer.BYTES;
+      }
+      if (input.read() >= 0) {
+        throw new IOException(file + " is longer than its byte_count=" + byteCount);
       }
     }
     return rowCount;
