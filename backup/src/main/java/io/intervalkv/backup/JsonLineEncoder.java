@@ -1,9 +1,9 @@
 package io.intervalkv.backup;
 
-import io.intervalkv.protocol.Key;
-import io.intervalkv.client.Change;
 import com.google.gson.JsonPrimitive;
+import io.intervalkv.client.Change;
 import io.intervalkv.client.Value;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

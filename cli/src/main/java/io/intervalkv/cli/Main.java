@@ -1,13 +1,13 @@
 package io.intervalkv.cli;
 
-import io.intervalkv.cli.feed.ChangesCommand;
-import io.intervalkv.cli.feed.FeedCommand;
 import io.intervalkv.cli.data.AddCommand;
 import io.intervalkv.cli.data.DeleteCommand;
 import io.intervalkv.cli.data.GetCommand;
 import io.intervalkv.cli.data.OutcomeCommand;
 import io.intervalkv.cli.data.PutCommand;
 import io.intervalkv.cli.data.ScanCommand;
+import io.intervalkv.cli.feed.ChangesCommand;
+import io.intervalkv.cli.feed.FeedCommand;
 import io.intervalkv.cli.node.NodeCommand;
 import io.intervalkv.cli.node.UpgradeCommand;
 import io.intervalkv.cli.output.ServiceOutput;

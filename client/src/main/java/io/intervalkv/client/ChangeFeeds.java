@@ -58,8 +58,8 @@ public interface ChangeFeeds {
   }
 
   /**
-   * Reads about {@code targetBytes} of changes, and does not wait for new ones. Large values
-   * can add up to 13 MiB.
+   * Reads about {@code targetBytes} of changes, and does not wait for new ones. Large values can
+   * add up to 13 MiB.
    *
    * @throws FeedExpiredException if the feed no longer has the cursor's next change
    * @throws FeedNotFoundException if the feed was deleted

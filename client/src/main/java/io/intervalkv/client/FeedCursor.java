@@ -40,7 +40,10 @@ public record FeedCursor(
 
     private static Position decode(BinaryReader reader) {
       return new Position(
-          HashRange.decode(reader), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+          HashRange.decode(reader),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong());
     }
   }
 

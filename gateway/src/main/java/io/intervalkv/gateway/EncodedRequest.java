@@ -1,6 +1,5 @@
 package io.intervalkv.gateway;
 
-import io.intervalkv.gateway.v1.ReadChangesRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
@@ -10,6 +9,7 @@ import io.grpc.MethodDescriptor;
 import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.gateway.v1.GetOutcomeRequest;
 import io.intervalkv.gateway.v1.Read;
+import io.intervalkv.gateway.v1.ReadChangesRequest;
 import io.intervalkv.gateway.v1.Scan;
 import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactionOptions;

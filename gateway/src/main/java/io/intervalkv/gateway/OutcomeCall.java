@@ -10,7 +10,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** One {@code GetOutcome} call. */
 final class OutcomeCall extends UnaryCall<GetOutcomeResponse> {
-  OutcomeCall(SessionLoop session, CallBudget.Account account, ServerCallStreamObserver<GetOutcomeResponse> observer) {
+  OutcomeCall(
+      SessionLoop session,
+      CallBudget.Account account,
+      ServerCallStreamObserver<GetOutcomeResponse> observer) {
     super(session, account, observer);
   }
 

@@ -14,7 +14,10 @@ final class ReadChangesCall extends UnaryCall<ReadChangesResponse> {
   /** With the excess of a page of large values, a response stays below the message limit. */
   private static final int TARGET_BYTES = 1 << 20;
 
-  ReadChangesCall(SessionLoop session, CallBudget.Account account, ServerCallStreamObserver<ReadChangesResponse> observer) {
+  ReadChangesCall(
+      SessionLoop session,
+      CallBudget.Account account,
+      ServerCallStreamObserver<ReadChangesResponse> observer) {
     super(session, account, observer);
   }
 

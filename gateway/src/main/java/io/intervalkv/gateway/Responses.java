@@ -2,14 +2,14 @@ package io.intervalkv.gateway;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
-import io.intervalkv.client.ChangePage;
 import io.intervalkv.client.Change;
-import io.intervalkv.client.FeedExpiredException;
-import io.intervalkv.client.FeedNotFoundException;
+import io.intervalkv.client.ChangePage;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.FeedExpiredException;
+import io.intervalkv.client.FeedNotFoundException;
 import io.intervalkv.client.IdempotencyMismatchException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeExpiredException;

@@ -6,8 +6,9 @@ import io.intervalkv.gateway.v1.Error.Code;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A call with one request and one response. It is not a unary handler of gRPC, which starts only after the
- * request has arrived, and so can neither refuse an oversized one nor limit the wait for it.
+ * A call with one request and one response. It is not a unary handler of gRPC, which starts only
+ * after the request has arrived, and so can neither refuse an oversized one nor limit the wait for
+ * it.
  */
 abstract class UnaryCall<R> implements GatewayCall {
   final SessionLoop session;
@@ -18,10 +19,7 @@ abstract class UnaryCall<R> implements GatewayCall {
   private boolean hasRequest;
   private boolean isClosed;
 
-  UnaryCall(
-      SessionLoop session,
-      CallBudget.Account account,
-      ServerCallStreamObserver<R> observer) {
+  UnaryCall(SessionLoop session, CallBudget.Account account, ServerCallStreamObserver<R> observer) {
     this.session = session;
     this.account = account;
     this.timer = new CallTimer(session.loop());

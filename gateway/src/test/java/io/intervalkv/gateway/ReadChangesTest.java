@@ -4,6 +4,7 @@ import static io.intervalkv.gateway.TestGateway.createKey;
 import static io.intervalkv.gateway.TestGateway.createPut;
 import static io.intervalkv.gateway.TestGateway.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.grpc.StatusException;
 import io.intervalkv.client.ChangeFeeds;

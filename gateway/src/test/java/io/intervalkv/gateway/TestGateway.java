@@ -2,8 +2,6 @@ package io.intervalkv.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.gateway.v1.ReadChangesResponse;
-import io.intervalkv.gateway.v1.ReadChangesRequest;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -19,6 +17,8 @@ import io.intervalkv.gateway.v1.GetOutcomeRequest;
 import io.intervalkv.gateway.v1.GetOutcomeResponse;
 import io.intervalkv.gateway.v1.Key;
 import io.intervalkv.gateway.v1.Read;
+import io.intervalkv.gateway.v1.ReadChangesRequest;
+import io.intervalkv.gateway.v1.ReadChangesResponse;
 import io.intervalkv.gateway.v1.TransactRequest;
 import io.intervalkv.gateway.v1.TransactResponse;
 import io.intervalkv.gateway.v1.Write;

@@ -43,10 +43,6 @@ public final class Limits {
 
   public static final int MAX_PIN_COUNT = 256;
 
-  public static final int MAX_FEED_COUNT = 32;
-
-  public static final long MAX_FEED_RETENTION_MICROS = TimeUnit.DAYS.toMicros(30);
-
   /** Holds the largest transaction, its encoding overhead and a log entry's other commands. */
   public static final int MAX_FRAME_BYTES = 20 * 1024 * 1024;
 

@@ -1,6 +1,5 @@
 package io.intervalkv.simulation;
 
-import io.intervalkv.simulation.workload.FeedScenario;
 import io.intervalkv.simulation.check.LeakChecker;
 import io.intervalkv.simulation.check.PlacementConvergence;
 import io.intervalkv.simulation.check.ReplicaComparator;
@@ -14,6 +13,7 @@ import io.intervalkv.simulation.fault.UpgradeScenario;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.simulation.workload.FeedScenario;
 import io.intervalkv.simulation.workload.OverloadScenario;
 import io.intervalkv.simulation.workload.Workload;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.intervalkv.client.Change;
 import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.ChangePage;
@@ -64,7 +65,8 @@ class ChangeFeedTest extends ScriptedClusterFixture {
             .getNetwork()
             .holdFrames(
                 frame ->
-                    frame.isRequest(Request.Decide.class) || frame.isRequest(Request.Resolve.class));
+                    frame.isRequest(Request.Decide.class)
+                        || frame.isRequest(Request.Resolve.class));
     long version = commitWrites(transaction -> keys.forEach(key -> transaction.put(key, VALUE)));
 
     assertThat(readChanges(Duration.ofSeconds(5))).isEmpty();
@@ -86,7 +88,8 @@ class ChangeFeedTest extends ScriptedClusterFixture {
 
     writer.put(keys.getLast(), VALUE);
 
-    assertThat(cluster.waitForResult(writer.commitAsync())).isInstanceOf(CommitResult.Aborted.class);
+    assertThat(cluster.waitForResult(writer.commitAsync()))
+        .isInstanceOf(CommitResult.Aborted.class);
   }
 
   @Test
@@ -202,6 +205,9 @@ class ChangeFeedTest extends ScriptedClusterFixture {
   private void assertFailure(
       CompletableFuture<?> result, Class<? extends Exception> expectedType, String expectedText) {
     cluster.waitUntil("the call has ended", result::isDone);
-    assertThatThrownBy(result::get).cause().isInstanceOf(expectedType).hasMessageContaining(expectedText);
+    assertThatThrownBy(result::get)
+        .cause()
+        .isInstanceOf(expectedType)
+        .hasMessageContaining(expectedText);
   }
 }

@@ -83,7 +83,8 @@ public final class ChangesCommand implements Callable<Integer> {
     FeedCursor cursor = FeedCursor.parse(cursorText);
     if (!cursor.namespace().equals(namespace)) {
       throw new IllegalArgumentException(
-          "--cursor belongs to the feed of " + FeedNamespaces.describeNamespace(cursor.namespace()));
+          "--cursor belongs to the feed of "
+              + FeedNamespaces.describeNamespace(cursor.namespace()));
     }
     return cursor;
   }

@@ -6,8 +6,8 @@ import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.Database;
 import io.intervalkv.protocol.ArgumentChecks;
+import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
-import io.intervalkv.protocol.Limits;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +41,7 @@ public final class FeedCommand {
           "--retention",
           retentionSeconds,
           1,
-          TimeUnit.MICROSECONDS.toSeconds(Limits.MAX_FEED_RETENTION_MICROS));
+          TimeUnit.MICROSECONDS.toSeconds(FeedLimits.MAX_RETENTION_MICROS));
       String namespace = feedOptions.getNamespace();
       try (Database database = clientOptions.connect()) {
         database.getFeeds().createFeed(namespace, Duration.ofSeconds(retentionSeconds));
@@ -78,7 +78,8 @@ public final class FeedCommand {
     } else if (retentionSeconds == 0) {
       System.out.println("There is now no feed of " + subject + ".");
     } else {
-      System.out.println("The feed of " + subject + " keeps changes for " + retentionSeconds + " s.");
+      System.out.println(
+          "The feed of " + subject + " keeps changes for " + retentionSeconds + " s.");
     }
     return ExitCode.SUCCESS;
   }

@@ -1,8 +1,7 @@
 package io.intervalkv.client.internal;
 
-import io.intervalkv.client.internal.feed.SessionFeeds;
-import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.Administration;
+import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.IdempotencyKey;
@@ -20,6 +19,7 @@ import io.intervalkv.client.TransactionResult;
 import io.intervalkv.client.internal.admin.SessionAdministration;
 import io.intervalkv.client.internal.attempt.AttemptContext;
 import io.intervalkv.client.internal.commit.OutcomeQuery;
+import io.intervalkv.client.internal.feed.SessionFeeds;
 import io.intervalkv.client.internal.future.ClientFuture;
 import io.intervalkv.client.internal.future.CommitGate;
 import io.intervalkv.client.internal.future.Futures;

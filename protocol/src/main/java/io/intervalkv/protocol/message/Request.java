@@ -1,8 +1,9 @@
 package io.intervalkv.protocol.message;
 
-import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.DeferredReads;
+import io.intervalkv.protocol.FeedLimits;
+import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState.Decision;
@@ -413,7 +414,7 @@ public sealed interface Request extends Encodable {
    * Creates a feed, changes its retention, or deletes it; answered with a {@link
    * Reply.VersionReply} that is at or above each change that the feed lacks.
    *
-   * @param retentionMicros up to {@link Limits#MAX_FEED_RETENTION_MICROS}; 0 deletes the feed
+   * @param retentionMicros up to {@link FeedLimits#MAX_RETENTION_MICROS}; 0 deletes the feed
    */
   record UpdateFeed(String namespace, long retentionMicros, long nonce)
       implements FeedRequest, Guarded {

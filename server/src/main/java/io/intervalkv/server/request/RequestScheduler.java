@@ -69,7 +69,11 @@ final class RequestScheduler {
     }
     // A release of intents must not overtake the read that claims them.
     switch (request.getFrame().request()) {
-      case Request.Read _, Request.Scan _, Request.Enumerate _, Request.ReadFeed _, Request.UpdateIntents _ ->
+      case Request.Read _,
+          Request.Scan _,
+          Request.Enumerate _,
+          Request.ReadFeed _,
+          Request.UpdateIntents _ ->
           reads.add(request);
       default -> commits.add(request);
     }

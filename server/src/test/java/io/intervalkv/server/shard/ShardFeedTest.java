@@ -1,9 +1,10 @@
 package io.intervalkv.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.ChangedRow;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -86,7 +87,7 @@ class ShardFeedTest {
                 .getErrorCode())
         .isEqualTo(ErrorCode.INVALID_REQUEST);
 
-    for (int count = 1; count < Limits.MAX_FEED_COUNT; count++) {
+    for (int count = 1; count < FeedLimits.MAX_FEED_COUNT; count++) {
       assertThat(shard.sendGuardedRequest(new Request.UpdateFeed("n" + count, 1, 0)).reply)
           .isInstanceOf(Reply.VersionReply.class);
     }

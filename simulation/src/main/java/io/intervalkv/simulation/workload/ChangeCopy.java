@@ -17,7 +17,9 @@ final class ChangeCopy {
 
   ChangeCopy(List<VersionedValue> rows, long snapshotVersion) {
     addChanges(
-        rows.stream().map(row -> new Change(row.key(), row.writeVersion(), row.typedValue())).toList(),
+        rows.stream()
+            .map(row -> new Change(row.key(), row.writeVersion(), row.typedValue()))
+            .toList(),
         0);
     watermark = snapshotVersion;
   }
@@ -52,7 +54,10 @@ final class ChangeCopy {
                 changesByKey.values().stream()
                     .flatMap(
                         versions ->
-                            versions.subMap(oldWatermark, false, newWatermark, true).keySet().stream())
+                            versions
+                                .subMap(oldWatermark, false, newWatermark, true)
+                                .keySet()
+                                .stream())
                     .map(version -> version - 1),
                 Stream.of(newWatermark))
             .distinct()

@@ -120,7 +120,9 @@ public final class FeedScenario {
             snapshot ->
                 readRows(snapshot)
                     .thenAcceptBoth(
-                        database.getFeeds().createCursorAsync(namespace, snapshot.getToken().version()),
+                        database
+                            .getFeeds()
+                            .createCursorAsync(namespace, snapshot.getToken().version()),
                         (rows, cursor) -> {
                           copy = new ChangeCopy(rows, cursor.getWatermark());
                           cursors.clear();

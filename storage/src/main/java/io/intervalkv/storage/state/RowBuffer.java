@@ -160,7 +160,11 @@ final class RowBuffer {
     recentNamespaces.add(
         namespaces.computeIfAbsent(
             key.toKey().getNamespace(),
-            name -> new Namespace(Arrays.copyOfRange(key.getArray(), start, end), sortBits, !name.equals(FeedNamespaces.RECORDS))));
+            name ->
+                new Namespace(
+                    Arrays.copyOfRange(key.getArray(), start, end),
+                    sortBits,
+                    !name.equals(FeedNamespaces.RECORDS))));
     return recentNamespaces.getLast();
   }
 

@@ -587,7 +587,13 @@ public final class ShardRouter implements ShardRequester {
           route.scheduleRepetition(request, channel, failure, loop.getRandom(), nowNanos);
           yield true;
         }
-        case NOT_ADMITTED, SNAPSHOT_TOO_OLD, FUTURE_VERSION, INVALID_REQUEST, RESTORE_IN_PROGRESS, FEED_NOT_FOUND, FEED_EXPIRED ->
+        case NOT_ADMITTED,
+            SNAPSHOT_TOO_OLD,
+            FUTURE_VERSION,
+            INVALID_REQUEST,
+            RESTORE_IN_PROGRESS,
+            FEED_NOT_FOUND,
+            FEED_EXPIRED ->
             false;
       };
     }

@@ -1,10 +1,5 @@
 package io.intervalkv.verification.load;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.SequenceInputStream;
-import java.io.InputStream;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
@@ -15,10 +10,15 @@ import io.intervalkv.verification.history.Attempt;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
@@ -74,13 +74,17 @@ record BackupFiles(Path path) implements ClusterCopy {
         .getAsJsonObject("content");
   }
 
-  /** Opens the segments of a file. Each one after {@code firstSegment} has its offset as its name. */
+  /**
+   * Opens the segments of a file. Each one after {@code firstSegment} has its offset as its name.
+   */
   private List<InputStream> openSegments(Path firstSegment, int fileIndex, long byteCount)
       throws IOException {
     List<InputStream> segments = new ArrayList<>();
     for (long offset = 0; offset < byteCount; ) {
       Path segment =
-          offset == 0 ? firstSegment : path.resolve("rows-%05d-%013d.bin".formatted(fileIndex, offset));
+          offset == 0
+              ? firstSegment
+              : path.resolve("rows-%05d-%013d.bin".formatted(fileIndex, offset));
       if (Files.size(segment) == 0) {
         throw new IOException(segment + " is empty");
       }
@@ -95,7 +99,8 @@ record BackupFiles(Path path) implements ClusterCopy {
       throws IOException {
     long rowCount = 0;
     try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(new SequenceInputStream(Collections.enumeration(segments))))) {
+        new DataInputStream(
+            new BufferedInputStream(new SequenceInputStream(Collections.enumeration(segments))))) {
       int checksum = 0;
       for (long remainingBytes = byteCount; remainingBytes > 0; ) {
         byte[] payload = input.readNBytes(input.readInt());
@@ -105,7 +110,8 @@ record BackupFiles(Path path) implements ClusterCopy {
         checksum = input.readInt();
         ByteBuffer rows = ByteBuffer.wrap(payload);
         int type = rows.get();
-        if (checksum != (int) expectedChecksum.getValue() || (type != ROWS_TYPE && type != TRAILER_TYPE)) {
+        if (checksum != (int) expectedChecksum.getValue()
+            || (type != ROWS_TYPE && type != TRAILER_TYPE)) {
           throw new IOException(file + " has an invalid block after row " + rowCount);
         }
         for (; type == ROWS_TYPE && rows.hasRemaining(); rowCount++) {

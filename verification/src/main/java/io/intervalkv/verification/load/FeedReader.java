@@ -107,7 +107,9 @@ final class FeedReader implements AutoCloseable {
         copyRecorder.recordRows(
             copyVersion,
             visitor ->
-                listRows().forEach(row -> visitor.accept(row.key(), Objects.requireNonNull(row.value()))));
+                listRows()
+                    .forEach(
+                        row -> visitor.accept(row.key(), Objects.requireNonNull(row.value()))));
         return;
       }
     }
@@ -126,7 +128,8 @@ final class FeedReader implements AutoCloseable {
       for (Change change : page.changes()) {
         if (change.version() <= cursor.getWatermark()) {
           recorder.recordAnomaly(
-              ViolationKind.WRONG_VERSION, change + " follows the watermark " + cursor.getWatermark());
+              ViolationKind.WRONG_VERSION,
+              change + " follows the watermark " + cursor.getWatermark());
         }
       }
       pendingChanges.addAll(page.changes());

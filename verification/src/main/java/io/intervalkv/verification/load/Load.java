@@ -1,18 +1,18 @@
 package io.intervalkv.verification.load;
 
-import java.util.Objects;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import io.intervalkv.bench.cluster.TimeDoubtProbe;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.verification.history.Attempt;
 import io.intervalkv.verification.history.Event;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The sessions of a run, and the threads that use them. */
 public final class Load implements AutoCloseable {
@@ -116,7 +116,8 @@ public final class Load implements AutoCloseable {
         () -> {
           // Each comparison reads all keys, so the period grows with their count.
           if (sleepUntil(
-              recorder.getNanos() + Math.max(MIN_FEED_PERIOD.toNanos(), recorder.getNanos() / 30))) {
+              recorder.getNanos()
+                  + Math.max(MIN_FEED_PERIOD.toNanos(), recorder.getNanos() / 30))) {
             reader.compareNextWatermark();
           }
         });

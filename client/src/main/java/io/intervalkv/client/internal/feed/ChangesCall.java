@@ -1,20 +1,20 @@
 package io.intervalkv.client.internal.feed;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import io.intervalkv.protocol.Limits;
 import io.intervalkv.client.Change;
 import io.intervalkv.client.ChangePage;
 import io.intervalkv.client.FeedCursor;
 import io.intervalkv.client.internal.read.Values;
 import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.ChangedRow;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

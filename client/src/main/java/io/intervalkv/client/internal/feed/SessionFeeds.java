@@ -7,8 +7,8 @@ import io.intervalkv.client.FeedExpiredException;
 import io.intervalkv.client.internal.future.Futures;
 import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
+import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
-import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
@@ -43,10 +43,10 @@ public final class SessionFeeds implements ChangeFeeds {
   @Override
   public CompletableFuture<Void> createFeedAsync(String namespace, Duration retention) {
     long micros = TimeUnit.MICROSECONDS.convert(retention);
-    if (micros <= 0 || micros > Limits.MAX_FEED_RETENTION_MICROS) {
+    if (micros <= 0 || micros > FeedLimits.MAX_RETENTION_MICROS) {
       throw new IllegalArgumentException(
           "retention=%s must be above 0 and at most %d days"
-              .formatted(retention, TimeUnit.MICROSECONDS.toDays(Limits.MAX_FEED_RETENTION_MICROS)));
+              .formatted(retention, TimeUnit.MICROSECONDS.toDays(FeedLimits.MAX_RETENTION_MICROS)));
     }
     return updateFeed(namespace, micros);
   }
@@ -72,7 +72,10 @@ public final class SessionFeeds implements ChangeFeeds {
         replies ->
             // Later transactions then commit above the first version of the feed on every shard.
             session.versions.acknowledgeVersion(
-                replies.values().stream().mapToLong(Reply.VersionReply::version).max().orElseThrow(),
+                replies.values().stream()
+                    .mapToLong(Reply.VersionReply::version)
+                    .max()
+                    .orElseThrow(),
                 () -> result.complete(null),
                 result::completeExceptionally));
     return session.wrapCall(result);
@@ -117,16 +120,22 @@ public final class SessionFeeds implements ChangeFeeds {
                 new FeedExpiredException(
                     "the feed of %s has only the changes above version %d, not above %d"
                         .formatted(
-                            FeedNamespaces.describeNamespace(namespace), minVersion, afterVersion)));
+                            FeedNamespaces.describeNamespace(namespace),
+                            minVersion,
+                            afterVersion)));
             return;
           }
           List<FeedCursor.Position> positions = new ArrayList<>();
           replies.forEach(
               (range, start) ->
-                  positions.add(new FeedCursor.Position(range, start.feedId(), start.sequence(), 0)));
+                  positions.add(
+                      new FeedCursor.Position(range, start.feedId(), start.sequence(), 0)));
           result.complete(
               new FeedCursor(
-                  session.getClusterId(), namespace, Math.max(afterVersion, minVersion), positions));
+                  session.getClusterId(),
+                  namespace,
+                  Math.max(afterVersion, minVersion),
+                  positions));
         });
     return session.wrapCall(result);
   }

@@ -1,8 +1,8 @@
 package io.intervalkv.client.internal.session;
 
+import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.FeedExpiredException;
 import io.intervalkv.client.FeedNotFoundException;
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.protocol.message.ErrorCode;

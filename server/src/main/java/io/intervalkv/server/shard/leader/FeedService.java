@@ -1,7 +1,7 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
-import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.message.ChangedRow;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
@@ -67,7 +67,7 @@ final class FeedService {
     this.bounds = bounds;
     this.retention = retention;
     this.retentionClock = retentionClock;
-    this.nonces = new NonceTable(loopContext.getEventLoop().getRandom(), Limits.MAX_FEED_COUNT);
+    this.nonces = new NonceTable(loopContext.getEventLoop().getRandom(), FeedLimits.MAX_FEED_COUNT);
     this.intervalNanos =
         settings.maintenanceInterval().toNanos() / ADVANCES_PER_MAINTENANCE_INTERVAL;
     this.lagMicros = TimeUnit.NANOSECONDS.toMicros(2 * intervalNanos);
@@ -119,15 +119,16 @@ final class FeedService {
 
   private void updateFeed(Request.UpdateFeed request, Responder responder) {
     long subjectId = request.namespace().hashCode();
-    if (request.retentionMicros() > Limits.MAX_FEED_RETENTION_MICROS) {
-      refuseRequest(responder,
+    if (request.retentionMicros() > FeedLimits.MAX_RETENTION_MICROS) {
+      refuseRequest(
+          responder,
           "retentionMicros=%d exceeds %d"
-              .formatted(request.retentionMicros(), Limits.MAX_FEED_RETENTION_MICROS));
+              .formatted(request.retentionMicros(), FeedLimits.MAX_RETENTION_MICROS));
     } else if (request.retentionMicros() > 0
         && feeds.findFeed(request.namespace()) == null
-        && feeds.countFeeds() >= Limits.MAX_FEED_COUNT) {
-      refuseRequest(responder,
-          "the shard has the maximum of " + Limits.MAX_FEED_COUNT + " feeds");
+        && feeds.countFeeds() >= FeedLimits.MAX_FEED_COUNT) {
+      refuseRequest(
+          responder, "the shard has the maximum of " + FeedLimits.MAX_FEED_COUNT + " feeds");
     } else if (nonces.admitRequest(subjectId, request, responder)) {
       nonces.recordChange(subjectId);
       long version = bounds.computeFreshVersion(0);
@@ -204,7 +205,9 @@ final class FeedService {
       return;
     }
     int maxBytes =
-        queries.size() == 1 ? FeedRecord.MAX_BYTES : Math.min(request.targetBytes(), MAX_PAGE_BYTES);
+        queries.size() == 1
+            ? FeedRecord.MAX_BYTES
+            : Math.min(request.targetBytes(), MAX_PAGE_BYTES);
     store.readRows(
         queries,
         maxBytes,

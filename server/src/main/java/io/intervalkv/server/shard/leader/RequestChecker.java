@@ -1,9 +1,9 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.DeferredReads;
+import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.LimitExceededException;
 import io.intervalkv.protocol.Limits;

@@ -42,7 +42,12 @@ final class RestoreLock {
       return null;
     }
     return switch (request) {
-      case Request.Read _, Request.Scan _, Request.Enumerate _, Request.ReadFeed _, Request.Prepare _ -> failure;
+      case Request.Read _,
+          Request.Scan _,
+          Request.Enumerate _,
+          Request.ReadFeed _,
+          Request.Prepare _ ->
+          failure;
       case Request.Pin pin when pin.durationMicros() > 0 -> failure;
       default -> null;
     };

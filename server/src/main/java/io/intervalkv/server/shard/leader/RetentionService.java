@@ -1,7 +1,7 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
@@ -122,7 +122,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
     }
     return nowNanos < lowSpaceUntilNanos
         ? TimeUnit.MICROSECONDS.convert(settings.versionRetention())
-        : Limits.MAX_FEED_RETENTION_MICROS;
+        : FeedLimits.MAX_RETENTION_MICROS;
   }
 
   void handleLowDiskSpace(Request.ReportLowDiskSpace report, Responder responder) {

@@ -149,7 +149,15 @@ final class ShardLeader implements LeaderService {
             context, term, settings, shardId, store, stateMachine, this::handleRequest);
     feeds =
         new FeedService(
-            context, term, settings, store, stateMachine.getFeeds(), log, bounds, retention, retentionClock);
+            context,
+            term,
+            settings,
+            store,
+            stateMachine.getFeeds(),
+            log,
+            bounds,
+            retention,
+            retentionClock);
     stateTransfer = new LeaderStateTransfer(bounds, keys, ranges, roundTrip, recovery, intents);
     tables = new Prefetcher.Tables(keys, attempts, intents);
   }

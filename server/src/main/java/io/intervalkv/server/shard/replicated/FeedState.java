@@ -1,6 +1,6 @@
 package io.intervalkv.server.shard.replicated;
 
-import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
@@ -43,7 +43,14 @@ public record FeedState(
 
   FeedState withRetention(long newMicros) {
     return new FeedState(
-        namespace, feedId, newMicros, history, deletedSequence, nextSequence, maxVersion, watermark);
+        namespace,
+        feedId,
+        newMicros,
+        history,
+        deletedSequence,
+        nextSequence,
+        maxVersion,
+        watermark);
   }
 
   /** Returns the state after one more record, whose highest change has {@code recordVersion}. */
@@ -64,14 +71,12 @@ public record FeedState(
     FeedHistory.Checkpoint last = history.checkpoints().getLast();
     long maxDeletionCount =
         2 * (nextSequence - last.sequence())
-            + (command.maxAgeMicros() < Limits.MAX_FEED_RETENTION_MICROS
+            + (command.maxAgeMicros() < FeedLimits.MAX_RETENTION_MICROS
                 ? LOW_SPACE_DELETION_COUNT
                 : BASE_DELETION_COUNT);
     FeedHistory.Checkpoint present =
         new FeedHistory.Checkpoint(
-            Math.max(command.elapsedMicros(), last.elapsedMicros()),
-            nextSequence,
-            maxVersion);
+            Math.max(command.elapsedMicros(), last.elapsedMicros()), nextSequence, maxVersion);
     FeedHistory newHistory =
         history.advanceTo(present, Math.min(retentionMicros, command.maxAgeMicros()));
     return new FeedState(

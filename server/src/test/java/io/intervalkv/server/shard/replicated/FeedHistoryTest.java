@@ -1,6 +1,7 @@
 package io.intervalkv.server.shard.replicated;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
