@@ -154,3 +154,5 @@ With renames of 300 ms, an independent test damaged 4 of 5 backups that printed 
 
 An independent test found a false success. After an interruption, the same command was repeated without `--resume`: machine 0 refused, but machine 1 joined the old plan, took over all shards and printed `COMPLETE`
 for an old snapshot. A machine now records its index, and compares the snapshot's age with `--retry-seconds`.
+That left the case of a machine that had never joined, within that time. It cannot tell a live run from an interrupted one, so it now copies, but only machine 0 or a process with `--resume` writes the manifest.
+The cost: after the death of machine 0, a backup needs `--resume`, which then copies nothing.

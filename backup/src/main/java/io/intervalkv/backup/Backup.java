@@ -22,7 +22,8 @@ import java.util.function.Supplier;
 
 /**
  * Writes all rows of a cluster, at one version, into a store with one file per shard. Several
- * machines divide the files, and each one that finds them complete writes the same manifest.
+ * machines divide the files. Only machine 0, or one with {@code --resume}, writes the manifest:
+ * another one cannot know whether its plan is that of an interrupted run, with an old snapshot.
  */
 public final class Backup {
   /** After this time without a new segment, a machine copies the file of another one too. */
@@ -180,12 +181,11 @@ public final class Backup {
     try {
       if (store.findSize(Manifest.OBJECT_NAME).isEmpty()) {
         copyFiles(takeoverDelay);
-        Instant time = Instant.EPOCH.plus(snapshot.getToken().version(), ChronoUnit.MICROS);
-        List<FileSummary> files = shards.stream().map(ShardBackup::getSummary).toList();
-        Manifest manifest = new Manifest(plan.snapshotToken(), time.toString(), files);
-        // An --abandon of another process may have deleted segments that this one had stored.
-        var _ = SegmentReader.openFiles(store, manifest);
-        var _ = JsonFiles.createObject(store, Manifest.OBJECT_NAME, manifest);
+        if (settings.machine().isCoordinator() || settings.isResumeAllowed()) {
+          writeManifest();
+        } else {
+          waitForManifest();
+        }
       }
     } catch (IOException | DatabaseException exception) {
       // Another machine that has completed the backup has also released its pin.
@@ -198,6 +198,26 @@ public final class Backup {
       throw createCompleteRefusal(store);
     }
     return manifest;
+  }
+
+  private void writeManifest() throws IOException {
+    Instant time = Instant.EPOCH.plus(snapshot.getToken().version(), ChronoUnit.MICROS);
+    List<FileSummary> files = shards.stream().map(ShardBackup::getSummary).toList();
+    Manifest manifest = new Manifest(plan.snapshotToken(), time.toString(), files);
+    // An --abandon of another process may have deleted segments that this one had stored.
+    var _ = SegmentReader.openFiles(store, manifest);
+    var _ = JsonFiles.createObject(store, Manifest.OBJECT_NAME, manifest);
+  }
+
+  private void waitForManifest() throws IOException, InterruptedException {
+    var _ =
+        Retries.waitForResult(
+            settings,
+            () -> store.findSize(Manifest.OBJECT_NAME).stream().boxed().findAny(),
+            () ->
+                TransferException.createUnfinishedRefusal(
+                    "the machine with --machine-index 0 has not completed the backup into %s within --retry-seconds %d"
+                        .formatted(store.getLocation(), settings.retryTimeout().toSeconds())));
   }
 
   private boolean hasManifest(Exception failure) {

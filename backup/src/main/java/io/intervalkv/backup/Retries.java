@@ -58,6 +58,19 @@ final class Retries {
   /** Repeats {@code query} until it shows that machine 0 has started {@code operation}. */
   static <T> T waitForCoordinator(TransferSettings settings, String operation, Query<T> query)
       throws IOException, InterruptedException {
+    return waitForResult(
+        settings,
+        query,
+        () ->
+            new TransferException(
+                "the machine with --machine-index 0 has not started %s within --retry-seconds %d"
+                    .formatted(operation, settings.retryTimeout().toSeconds())));
+  }
+
+  /** Repeats {@code query} until it has a result, or the retry timeout has passed. */
+  static <T> T waitForResult(
+      TransferSettings settings, Query<T> query, Supplier<TransferException> timeoutFailure)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (true) {
       Optional<T> result = query.findResult();
@@ -65,9 +78,7 @@ final class Retries {
         return result.get();
       }
       if (System.nanoTime() - startNanos >= settings.retryTimeout().toNanos()) {
-        throw new TransferException(
-            "the machine with --machine-index 0 has not started %s within --retry-seconds %d"
-                .formatted(operation, settings.retryTimeout().toSeconds()));
+        throw timeoutFailure.get();
       }
       Thread.sleep(DELAY);
     }

@@ -95,6 +95,16 @@ abstract class StoreContract extends ClusterFixture {
   }
 
   @Test
+  void completesAFirstBackupOnTwoMachines() throws Exception {
+    writeDocuments();
+    List<Future<TransferResult>> runs =
+        runConcurrently(List.of(() -> runBackup(2, 0, STARTING), () -> runBackup(2, 1, STARTING)));
+    assertThat(getResults(runs))
+        .extracting(TransferResult::rowCount)
+        .containsExactly((long) ROW_COUNT, (long) ROW_COUNT);
+  }
+
+  @Test
   void writesNoRowWhileTheShareOfAnotherMachineIsDamaged() throws Exception {
     writeDocuments();
     runBackup(1, 0);
@@ -162,11 +172,26 @@ abstract class StoreContract extends ClusterFixture {
       TransferSettings repeatedSettings = STARTING.withMachine(new MachineShare(2, 1));
       assertThatThrownBy(() -> Backup.createBackup(database, store, TIMEOUT, repeatedSettings))
           .hasMessageContaining("has joined before");
+    }
+  }
 
-      TransferSettings newSettings = STARTING.withMachine(new MachineShare(3, 2));
-      assertThat(
-              Backup.createBackup(database, store, TIMEOUT, Duration.ZERO, newSettings).rowCount())
-          .isZero();
+  @Test
+  void completesNoBackupWithoutMachineZeroOrResume() throws Exception {
+    try (ObjectStore store = openStore()) {
+      BackupPlan.createPlan(database, store, TIMEOUT, STARTING);
+      writeCounters(database, Map.of(Key.of("later"), 1L));
+      MachineShare machine = new MachineShare(2, 1);
+      TransferSettings settings =
+          new TransferSettings(4, 1e9, 1e9, false, Duration.ofSeconds(10), _ -> {})
+              .withMachine(machine);
+      assertThatThrownBy(
+              () -> Backup.createBackup(database, store, TIMEOUT, Duration.ZERO, settings))
+          .hasMessageContainingAll("--machine-index 0 has not completed", "--resume");
+      assertThat(store.findSize(Manifest.OBJECT_NAME)).isEmpty();
+
+      TransferResult result =
+          Backup.createBackup(database, store, TIMEOUT, RESUMING.withMachine(machine));
+      assertThat(result.rowCount()).as("the snapshot precedes the write").isZero();
     }
   }
 
@@ -181,6 +206,11 @@ abstract class StoreContract extends ClusterFixture {
   }
 
   private TransferResult runBackup(int machineCount, int machineIndex) throws Exception {
+    return runBackup(machineCount, machineIndex, RESUMING);
+  }
+
+  private TransferResult runBackup(int machineCount, int machineIndex, TransferSettings settings)
+      throws Exception {
     try (ObjectStore store = openStore();
         Database session = cluster.connect()) {
       // The machines that join poll for the plan, which the delay keeps until they have seen it.
@@ -189,7 +219,7 @@ abstract class StoreContract extends ClusterFixture {
           store,
           TIMEOUT,
           Duration.ofSeconds(3),
-          RESUMING.withMachine(new MachineShare(machineCount, machineIndex)));
+          settings.withMachine(new MachineShare(machineCount, machineIndex)));
     }
   }
 
