@@ -73,7 +73,6 @@ class SimulationTest {
                 "request.Reserve",
                 "fault.GRACEFUL_STOP",
                 "server.disk_space_reports",
-                "server.requests_not_admitted",
                 "server.idempotency_expiries",
                 "server.intent_takeovers",
                 "server.shared_intents",
@@ -137,7 +136,8 @@ class SimulationTest {
 
     assertThat(results)
         .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
-        .anyMatch(result -> result.counters().containsKey("client.shed_transactions"));
+        .anyMatch(result -> result.counters().containsKey("client.shed_transactions"))
+        .anyMatch(result -> result.counters().containsKey("server.requests_not_admitted"));
   }
 
   @Test

@@ -34,7 +34,7 @@ class SaturationDetectorTest {
 
   @Test
   void reportsFastGrowthAtOnce() {
-    addSample(60, 10);
+    addSample(40, 10);
 
     assertThat(detector.hasSustainedGrowth()).isTrue();
   }
