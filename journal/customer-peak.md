@@ -132,3 +132,7 @@ Subtracting the probe's time in the run queue would separate a node's own load f
 | A zone is down for 30 s | 41 to 78 / 120 to 850 | 1,000 to 5,100 | **2 to 4%,** after 15% in the first 8 s |
 
 Without a fault, 80% of the sampled commits above 45 ms came from one of the ten sampled client machines. With a zone down, four leaders had most of the commits above 100 ms, and waited for their only follower.
+
+### The unpatched build
+
+Question for 115 machines: does `855b1db3`, with default settings, keep the limits for 3 minutes with the customer's profile? The runs above had a build with switches, and lasted at most 94 s without a fault.
