@@ -137,12 +137,13 @@ Without a fault, 80% of the sampled commits above 45 ms came from one of the ten
 
 Question for 115 machines: does `855b1db3`, with default settings, keep the limits for 3 minutes with the customer's profile? The runs above had a build with switches, and lasted at most 94 s without a fault.
 
-It does not. The floor was 60 and 65 ms before the runs, and the hosts withheld 15 to 16 cores during the probe. So the runs are also compared with 1.5 and 3 times the floor, and miss that too.
+It does not. The floor was 60 and 65 ms before the runs, and the hosts withheld 15 to 16 cores during the probe. After the runs, and directly after the kill of the servers, both samples were 250 ms, with a p90 of about 200 ms; the cause is unknown.
+The median of the four would pass the commit latency, but the runs miss 1.5 and 3 times the earlier floor, and the limit of failures on any hosts.
 
 | 180 s | Commits/s | Commit p50 / p99, ms | End-to-end p99, ms | Aborts | Failures | Server / client CPU, µs |
 |---|---|---|---|---|---|---|
 | The customer's profile | 149,612 | 26 / 144 | 688 | 1.4% | 0.25% | 462 / 511 |
-| 25 asynchronous sessions with hints | 149,836 | 23 / 102 | 367 | 0.16% | 0.11% | |
+| 25 asynchronous sessions with hints | 149,836 | 23 / 102 | 367 | 0.16% | 0.11% | 438 / 145 |
 
 In the first run, 23 client machines had a commit p99 of 72 to 88 ms, and two had 173 and 328 ms, with generator delays of 40 and 81 ms. The slowest 1% of the commits spent 165 of 206 ms in the proxy's stages and the network.
 The slowest 1% end to end spent 1,311 of 2,001 ms waiting for intents, and 20% of them waited longest for one node. Whether the slow clients held those intents was not determined.

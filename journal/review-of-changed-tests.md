@@ -81,3 +81,5 @@ Drawing it lazily would only have changed the seed, so both cases are expected f
 
 A second reading of the diffs found checks without a successor: three cases of `SheddingRule` from `SessionLoadTest` (a finite burst over 400 ms, a saturated loop, growth in steps), shedding after expiries from `StartQueueTest`,
 a real deadline in `MultiplexingTest`, and the sync of `DirectoryStore.createObject`. They are not restored yet. The input of `SaturationDetectorTest` and a first backup on two machines are.
+
+`S3StoreTest` runs 2 instead of 50 races for one object: the 50 passed, but took 390 s of the CI. A directory, where the product decides the race, keeps 50.

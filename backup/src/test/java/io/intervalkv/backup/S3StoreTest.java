@@ -113,6 +113,12 @@ class S3StoreTest extends StoreContract {
     return ObjectStore.openStore(url);
   }
 
+  /** The server decides these races, and each takes about 8 s. */
+  @Override
+  int getRaceCount() {
+    return 2;
+  }
+
   @Test
   void namesAnAbsentBucket() {
     try (ObjectStore store = ObjectStore.openStore("s3://absent/backup?endpoint=" + endpoint)) {

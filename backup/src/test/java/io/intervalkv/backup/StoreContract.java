@@ -48,11 +48,15 @@ abstract class StoreContract extends ClusterFixture {
     }
   }
 
+  int getRaceCount() {
+    return 50;
+  }
+
   @Test
   void createsAnObjectOnlyOnceAmongConcurrentWriters() throws Exception {
     try (ObjectStore store = openStore();
         ExecutorService executor = Executors.newCachedThreadPool()) {
-      for (int index = 0; index < 50; index++) {
+      for (int index = 0; index < getRaceCount(); index++) {
         String name = "object" + index;
         Callable<Boolean> writer = () -> store.createObject(name, new byte[1]);
         assertThat(executor.invokeAll(Collections.nCopies(8, writer)))
