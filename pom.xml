@@ -19,6 +19,7 @@
     <module>client</module>
     <module>certificates</module>
     <module>raft</module>
+    <module>scheduling</module>
     <module>storage</module>
     <module>server</module>
     <module>testkit</module>

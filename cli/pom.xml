@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-scheduling</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
       <artifactId>intervalkv-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>

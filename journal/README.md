@@ -13,6 +13,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Rules for scans, counters and intents](scans-counters-intents.md)
 - [Hot keys](hot-keys.md)
 - [Intents without hints](tentative-intents.md)
+- [Waits behind contended keys at the customer's peak](contended-handover.md)
 - [Answers that cannot become false](settling-requests.md)
 - [Retention by elapsed time](retention-by-elapsed-time.md)
 - [The layers of a shard](shard-layers.md)
@@ -24,6 +25,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [The gain of each failover rule](failover-rules.md)
 - [Cheap transfers, and leaders that follow health](leadership-by-health.md)
 - [Gathered leaders that spread under overload](gathered-leaders-overload.md)
+- [Leaders on the fastest machines](machine-speed.md)
 - [Restarting nodes within the latency limits](rolling-restart.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Background traffic](background-traffic.md)
@@ -50,13 +52,16 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Repair in place](repair-in-place.md)
 - [Pins and disk space](pins-and-disk-space.md)
 - [One disk budget](disk-budget.md)
+- [Holding 2 TB](two-terabytes.md)
 - [Rows of idempotency keys](idempotency-rows.md)
 
 ## Storage
 
 - [Write-ahead log](write-ahead-log.md)
+- [Fewer bytes per commit](log-compression.md)
 - [Storage layout of the applied state](storage-layout.md)
 - [Latency spikes from the state's background work](latency-spikes.md)
+- [Real-time priority for the threads on a request's path](real-time-threads.md)
 - [A filter of existing keys](key-filter.md)
 - [Scans over deleted rows and old versions](deleted-ranges.md)
 - [Large values beside small transactions](large-values.md)
@@ -71,12 +76,15 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [One limiter in the session](session-limiter.md)
 - [800 blocking sessions never recovered from a burst](burst-of-blocking-sessions.md)
 - [The cost of an almost idle blocking session](blocking-sessions.md)
+- [What a commit costs a client machine](client-cache-misses.md)
 - [Two threads in one session, and a stack overflow inside the client](client-thread-confinement.md)
 - [The client's packages](client-packages.md)
 - [Only the future of a call can roll it back](composed-stage-timeouts.md)
 - [One socket per pair of processes, and the proxy](multiplexing.md)
 - [Budgets for connections and shards](connection-budgets.md)
 - [The gateway: who retries a transaction](gateway.md)
+- [Grants per namespace](grants.md)
+- [The Python and Node.js packages](language-packages.md)
 
 ## Speed
 
@@ -84,6 +92,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [The baseline](baseline.md)
 - [150,000 reservations a second on 90 servers](full-scale.md)
 - [The customer's peak with gathered leaders](customer-peak.md)
+- [Where the time goes at full scale](time-budget.md)
 - [Pacing packets and syncs](pacing.md)
 - [Polling for requests between rounds](request-polling.md)
 - [Costs that follow the load](rounds.md)
@@ -101,8 +110,11 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 
 - [Backup, restore, export and import](backup.md)
 - [Change feed](change-feed.md)
+- [Rows that expire](row-ttl.md)
+- [Continuous backup and point-in-time restore](continuous-backup.md)
 - [Locking a cluster for a restore, and protecting rows from an import](restore-lock.md)
 - [Mutual TLS](tls.md)
+- [Attributing load, and probing gateways and proxies](load-attribution.md)
 - [Certificate checks and the role `monitor`](certificate-checks.md)
 - [Observability](observability.md)
 - [The latency budget](latency-budget.md)
@@ -114,10 +126,12 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [The load generator at scale](load-generator.md)
 - [The report page and single calls](benchmark-report.md)
 - [Peers: PostgreSQL and FoundationDB](peers.md)
+- [Measurements of earlier builds](earlier-measurements.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [Simulator and history checker](simulation.md)
 - [Which check detects a missing rule](rule-removal.md)
 - [Fuzzing](fuzzing.md)
+- [The checks of `verify` and of the simulator in detail](checks-in-detail.md)
 - [Review of consensus, the log and the node runtime](safety-review.md)
 - [Review of the changed tests](review-of-changed-tests.md)
 - [Running the tests in parallel](test-parallelism.md)

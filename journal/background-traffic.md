@@ -36,6 +36,9 @@ awake; separate triples are not affected.
 Pings that traveled with entries also made a throttled link harder to detect, because the leader's own report of it was stuck
 behind them (failure-detection.md). They now use the control connection as soon as the replication connection is 20 ms late.
 
+The nodes' reports for the planner later counted as activity too, and kept the metadata shard's group at the short tick for most of the time: the busiest of 30 idle nodes handled 281 packets per second, and 75 without that.
+With 1,000 nodes, that build exhausted a heap of 12 GB, and did not finish within 10 minutes with 18 GB on an overloaded machine. A histogram that included garbage had 8,475 decoded cluster maps, and 1,004 request channels for each of the 2,000 sessions.
+
 ## The watermark
 
 3,333 shards would send 1,667 reports per second to one loop, over a connection from every other loop (calculated). One report per

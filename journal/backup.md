@@ -128,7 +128,7 @@ one at 25,000/s missed them both before and during it. The defaults were lowered
 from 90 nodes in about 35 minutes. That setting has not been measured. A suspect that no rate limit removes is the first page of each
 shard, which makes its leader write its whole row buffer.
 
-A later [comparison](../docs/measurements.md#backup) of the seconds with and without a backup, on one node, found a difference of 1.5 ms in the commit p99 at
+A later [comparison](earlier-measurements.md#backup) of the seconds with and without a backup, on one node, found a difference of 1.5 ms in the commit p99 at
 4,000 requests/s, and none under overload, in which the backups still completed. So the defaults stayed. No test asserts this: the cost of a page is CPU and disk time,
 and the simulator charges a fixed time per frame. `AdmissionTest.delaysEnumerationPageUntilTheThresholdHasDecayed` covers the part that is logic.
 
@@ -156,3 +156,30 @@ An independent test found a false success. After an interruption, the same comma
 for an old snapshot. A machine now records its index, and compares the snapshot's age with `--retry-seconds`.
 That left the case of a machine that had never joined, within that time. It cannot tell a live run from an interrupted one, so it now copies, but only machine 0 or a process with `--resume` writes the manifest.
 The cost: after the death of machine 0, a backup needs `--resume`, which then copies nothing.
+
+## Why four machines were not three times as fast
+
+On separate machines, four clients had been 1.8 times as fast as one. These runs stand in a core for each machine, beside three nodes with 36 shards on 10 or 12 cores, without a warm-up. The host withheld up to half of the CPU time. One run each, with `--unthrottled`:
+
+| Operation | One client: wall time; its CPU, s | Four clients: wall time; CPU of each, s | Other CPU with four, s |
+|---|---|---|---|
+| Backup of 2.3 GB to SeaweedFS on two cores | 53; 38 | 38; 21 | SeaweedFS 34, nodes 37 |
+| Backup of 2.9 GB to a tmpfs | 36; 27 | 24; 16 | Nodes 41 |
+| The same with a reused segment buffer | 26; 20 | 12; 9 | Nodes 25 |
+| Restore of those 2.9 GB | Not run | 53; 21 | **Nodes 264** |
+
+A first backup with the reused buffer and four clients, on cold nodes, took 20 s. With 8.9 GB, that took 41 s; the series ended at a disk quota, while one client ran at 99 MiB/s.
+
+- **Each process has a fixed cost,** by these figures 12 s of CPU, and 15 s with the AWS SDK. So a run of a few GB mostly measures compilers and page faults. New segment buffers were promoted, and grew each heap to 1.9 GB. With a reused one it stays at 250 MB, and the fixed cost is 5 s.
+- **The cluster limits a restore.** Its nodes spend 90 ms per MB, with their compilers, against under 30 in a client. More clients help only a cluster with several times their cores.
+- **A shard's file is one sequence.** So at most as many requests run as the backup has shards, and 12 shards give four machines 12 instead of the 8 of one. The earlier run's shard count was not recorded.
+
+On an otherwise idle 32-core virtual machine, both builds alternately copied 6.5 GB into a tmpfs, from nodes on 28 cores. Wall times in s:
+
+| Build | Four clients, on nodes that have just started | One client | Four clients |
+|---|---|---|---|
+| `4978ad89` | 18.6, 11.6, 10.9 | 20.6, 20.1, 20.9 | 11.5, 10.6, 10.8 |
+| `ff9a1257`, with the reused buffer | 9.5, 9.1, 9.3 | 16.0, 16.5, 17.1 | 8.3, 8.5, 8.5 |
+
+The buffer saves a fifth of the time, and the ratio stays below 2. The clients' cores were busy for 85 to 97% of their runs, and the nodes used under 4 of their 28. That fits a fixed 6 s and 600 MB/s per client,
+by which a factor of three needs about 30 GB. **No run has shown that factor.**

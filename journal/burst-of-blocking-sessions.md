@@ -1,6 +1,6 @@
 # 800 blocking sessions never recovered from a burst
 
-**Found by** the benchmark of [a burst](../docs/performance.md#a-burst).
+**Found by** the benchmark of [a burst](earlier-measurements.md#a-burst).
 
 **Symptom.** After 5 s at 100,000 requests per second, the cluster did not return to its 20,000 within 35 s, and about 15,000 outcomes were unknown.
 

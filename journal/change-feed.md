@@ -16,7 +16,7 @@ The options were compared by reasoning. Only the last one was built.
 | Records in a new column family, keyed by log index | The design review's proposal. Range deletions make its retention cheap. It needs another phase of the repair, and changes to the checksum, the scrub, the rewrite of damaged tables, the buffers and the memory engine |
 | **Records as ordinary rows with consecutive numbers** | Chosen. Storage only has to hide them from enumerations. The price is a tombstone per record |
 
-A record has the changes of one log entry, up to about 64 KiB. Its key is the feed's id and its number, in one partition that hashes into the shard's range. Every such row has version 1, and its tombstone version 2.
+A record has up to about 64 KiB of changes. Its key is the feed's id and its number, in one partition that hashes into the shard's range. Every such row has version 1, and its tombstone version 2.
 So a deletion needs no lookup, and is at once below the gc version, which a commit of an old vote can be too. Pages are point reads of consecutive keys, because a scan would force the write buffer out at each poll.
 For the same reason these rows do not count in a buffer's lowest version, for which enumerations wait.
 
@@ -35,13 +35,55 @@ and tombstones as the others, and its comparison fetches the older ones. It answ
 2. An earlier vote is undecided, or is an unsettled add, or its rows are in earlier records. A commit is never below its `lower`, also with deferred reads.
 3. So no later record has a change at or below the watermark. Each writing participant has a vote, so the minimum over all shards covers whole transactions.
 
-The watermark is replicated state, and each record stores the one before it, so a consumer far behind gets watermarks too. A read promises nothing and needs no barrier: a replaced leader returns a prefix of the true sequence.
+The watermark is replicated state, and each record stores the one before it, so a consumer far behind gets watermarks too. A read promises nothing and needs no barrier, although it may first log the end of the open record: a replaced leader returns a prefix of the true sequence.
 Only its refusals could be wrong, so they wait for a barrier.
 
 **Start.** A feed stores the shard's max version at its creation, which is at or above each row that it lacks. A cursor starts at the highest of these, and drops the changes through it, so no transaction is partial. A pin
 that follows the creation is at or above it. The feed's id is the index of its entry, so a cursor of a deleted feed cannot continue in its successor.
 
 **No gap.** A page has consecutive numbers from the cursor's own, and a missing first row is an error. The text of a cursor has a checksum.
+
+**Lost commits.** The first version trusted the record number. After `confirm-disk --accept-data-loss` a shard uses the numbers of its lost records again, so a cursor that had read them skipped as many new ones.
+
+| Identity of the history | Verdict |
+|---|---|
+| The Raft term of each record | A disk that is rolled back also forgets its term, so a term can repeat |
+| A new feed id after each accepted loss | Misses a false confirmation, and expires cursors although most such confirmations lose nothing |
+| A list of leaders' nonces and their last indexes | Grows with each failover of a 30-day retention |
+| **A chained CRC-32C** | Chosen. Each record has the checksum of the previous one, and a cursor that of its last one. It costs 4 bytes per record, checkpoint and shard of a cursor, and no lookup |
+
+The chain starts from the version of the feed's creation, so it also separates feeds that got the same log index. A lost watermark leaves no trace in the chain, so the client refuses a change at or below the one that it has.
+A cursor that has read nothing that was lost continues with the shard's new history. A restored cluster has another id, which refuses the old cursors.
+
+## Cost
+
+Two clusters of three nodes ran `bench reservation` at once on the same cores, so that both had the same noise of a busy machine. One also ran a continuous backup, with a feed retention of 20 s, so that records were deleted as fast as they were written.
+The figures are server CPU in µs per request, without and with the backup, in three windows of 40 s of one run.
+
+| Records | Cores, shards, rate of each cluster | Windows | Added |
+|---|---|---|---|
+| One per log entry | 8, 3, 5,000/s | 416 and 470, 354 and 419, 388 and 471 | 67 µs, 17% |
+| **Open until 64 KiB, a watermark or a read** | The same | 413 and 455, 387 and 431, 394 and 426 | 39 µs, 10% |
+| The same | 16, 6, 8,000/s | 235 and 294, 245 and 268, 225 and 265 | 41 µs, 17% |
+
+The open record is a part of the header, which is encoded only when the write buffer is. A read that can reach it first logs its end, so a consumer still gets each change at once, and a fast one gets small records again.
+The gain came from the event loops (15 to 7 µs), the writer threads (4 to -3) and compactions (28 to 21). The guess that blob files would remove the cost of compactions was mostly wrong.
+What remains is mainly the second copy of each value: 12 µs of flushes and 14 µs of compactions in the last row. Where a request takes under 200 µs, that exceeds 20%.
+
+At 32,000 requests a second, `39f68173` ran alternately without and with a continuous backup, on an otherwise idle 32-core virtual machine: 3 nodes on 16 cores, 15 shards, 4 million keys, 22 s after a warm-up of 12 s.
+The backup wrote to the nodes' disk. Its snapshot was complete before the load, and no record was old enough to be deleted.
+
+| Pair | Server CPU, µs | Commit p99, ms | End-to-end p99, ms | Wait for the host's CPUs, s |
+|---|---|---|---|---|
+| 1 | 181 and 261: 44% | 15 and **81** | 34 and **245** | 2 and 4 |
+| 2 | 162 and 213: 32% | 14 and **61** | 33 and **122** | 3 and 52 |
+| 3 | 177 and 194: 10% | 15 and 16 | 34 and 39 | 15 and 17 |
+
+The lag was at most 2.6 s. So the aim of 20% within the limits held in one run of three. The host may explain the second miss; the first was not traced.
+
+Two attempts gave no result. Switching the backup on and off in one cluster left compactions of the deleted feed in the next window, and overloaded the clients. At 12,000/s both clusters were saturated.
+
+Without a feed or a TTL, their code had 82 of 29,081 samples of a profile, or 0.3%.
 
 ## Retention
 
@@ -72,7 +114,6 @@ intermediate version, and against a snapshot. 290 seeds passed at the first atte
 
 ## Left open
 
-- The cost of an active feed was not measured. Without one, a shard has no timer, command or header section, and checks one list per entry and one key prefix per accessed key.
+- A cursor does not notice the loss of commits that are only in its consumer's snapshot. It skips no change then, but the copy keeps those rows.
 - A pin also delays the space of expired records, because garbage is collected in log order.
-- A confirmation that accepts the loss of commits can reuse record numbers. A cursor beyond the end is refused, but not one that the feed has passed again.
 - A cursor names hash ranges, but a split would have to end the parent's records and name its children.

@@ -111,6 +111,53 @@ Two runs with the same pauses then gave 0 of 5,261 and 0 of 17,544 commits out o
 In the simulator, one of three raw clocks gained 1 ms every 12 ms for 3.6 s. The cluster time followed by 293 ms, and commits stayed in order. The median of wall clocks in 0.2.0 outvoted such a clock.
 A majority could do so again, but that node has already given its lower bound to clients and to its logs. Ignoring it would lose real-time order, and following it only costs aborts and a lead. It was not built.
 
+That test had one group of nodes. On six real processes, an independent test let one raw clock jump forward by 500 ms. For up to 125 ms, default snapshots of the other group missed commits, about 25 in 12 jumps.
+**So following a fast clock does lose real-time order,** until the other nodes' next query. The guarantees had listed it as a loss of availability only.
+
+| Option, not built | Obstacle |
+|---|---|
+| A lower bound omits each gap between two reads of the clock | An idle node sleeps for 500 ms by the same clock, and so does an idle reference |
+| A node adopts a bound that disproves its lease only once a second node confirms it | It would cover one wrong clock. Acknowledgements would need upper bounds, and a leader that has jumped has already logged its bound, which every replica adopts |
+
+### Following a jump without acknowledging it
+
+The simulator showed the loss for a jump of a leader, a follower, a host and the reference, by 10 ms to 2 s: 12 of 12 cases of `keepsOrderAfterOneRawClockHasJumpedForward`.
+Refusing a jump would have needed lower bounds that fall, also logged ones. But only an acknowledgement can break the order, and a lower report to a client is always safe. So the time still follows the jump, and only those reports changed.
+
+| Rule | Covers |
+|---|---|
+| A gain that ends a lease is *disputed* for 6 s, in which the jump reaches the reference and all earlier leases expire | The jump of any other node, also of the reference |
+| A reply confirms the second highest undisputed bound of the leader and its followers | The leader's own jump. With two followers, a leader whose clock has stopped causes no wait |
+| A follower without a recent lease contradicts nothing | Restarts, steps of the reference and outages of the metadata shard, which therefore wait no longer than before |
+| The client's longest wait grows from 0.27 to 4.27 s | A version from a node that has jumped. The old limit alone lost the order for longer jumps |
+| During a dispute, versions lead by up to 5 ms | A fast clock. Without this, 37, 29 and 30 of 300 commits of `commitsInOrderWhileOneRawClockRunsFast` were withdrawn, because the waits spread them over more leases |
+
+A first idea was to let the confirmed time replace the one in each reply. An idle or cut-off loop has no recent acknowledgement, so clients would have created ids that are too old. Replies carry the difference instead.
+
+Six real processes on a busy machine, with 12 jumps of 500 ms, two on each node, in one run each. A preloaded library must also replace `dlsym`: the first one never reached the JVM's lookup of `clock_gettime`, and showed nothing.
+
+| | Stale default snapshots | Later commits with a lower version | Slowest pair of calls, once warm |
+|---|---|---|---|
+| Before | 41 of 35,151 | 41 of 35,154 | 319 ms |
+| After | 0 of 16,566 | 0 of 16,569 | 1,192 ms |
+
+A follower's bound is older than the leader's by one message. That costs a single write on an idle cluster about a tenth, and one of seven keys under 1%, because it waits for its slowest participant.
+These are mean latencies of blind writes in the simulator, on nine nodes in three zones.
+
+| Latency, and added round trip between zones | 1 key, before | After | 7 keys, before | After |
+|---|---|---|---|---|
+| 50 µs | 463 µs | 506 µs | 427 µs | 428 µs |
+| 200 µs | 1,218 µs | 1,319 µs | 1,368 µs | 1,354 µs |
+| 200 µs, 1.5 ms | 2,507 µs | 2,842 µs | 2,902 µs | 2,915 µs |
+| 200 µs, 10 ms | 9,838 µs | 10,778 µs | 12,484 µs | 12,595 µs |
+
+An independent test with 10 jumps and 3 stops found no wrong order. But the longer wait ignored the call's deadline: after a jump of 3.5 s, calls with a timeout of 5 s took 7.0 to 8.7 s. It now ends there, with an unknown outcome or an unavailable read.
+Three scripted tests had relied on the short wait, with versions that were seconds ahead.
+
+What remains needs an error that contradicts no bound, or a second fault. A gain that stays below the receiver's upper bound is adopted as true, so the order can be wrong by one uncertainty. A client times its wait on its own clock.
+A node that restarts within the dispute, or gets its next lease from a parent that has just jumped again, adopts the gain undisputed. A shard with one replica has no second clock.
+None of these is provably unavoidable: three references, with disjoint paths to each node, and clients that ask again instead of sleeping would cover them, at three times the traffic.
+
 ### Limits of doubt
 
 Doubt exempted transactions from the check of real-time order without a limit, so permanent doubt would have passed. Each seed now requires that it ends after the faults.

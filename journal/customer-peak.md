@@ -131,6 +131,8 @@ Subtracting the probe's time in the run queue would separate a node's own load f
 | Two nodes of one group are down, by a mistake of the script | | The timeout | **Up to 98%,** although only 22% touch that group |
 | A zone is down for 30 s | 41 to 78 / 120 to 850 | 1,000 to 5,100 | **2 to 4%,** after 15% in the first 8 s |
 
+The 98% are explained by the generator, which held one second of arrivals: requests that wait 10 s for 22% of the load need 2.2 s. It now holds 11 s. That run was not repeated.
+
 Without a fault, 80% of the sampled commits above 45 ms came from one of the ten sampled client machines. With a zone down, four leaders had most of the commits above 100 ms, and waited for their only follower.
 
 ### The unpatched build
@@ -147,3 +149,73 @@ The median of the four would pass the commit latency, but the runs miss 1.5 and 
 
 In the first run, 23 client machines had a commit p99 of 72 to 88 ms, and two had 173 and 328 ms, with generator delays of 40 and 81 ms. The slowest 1% of the commits spent 165 of 206 ms in the proxy's stages and the network.
 The slowest 1% end to end spent 1,311 of 2,001 ms waiting for intents, and 20% of them waited longest for one node. Whether the slow clients held those intents was not determined.
+
+## The fourth question
+
+About every 20 s, a leader without steal or a collector pause lost an election, and answered again 10 to 50 ms after it. What stalls it: its own process, its kernel, its host or its tunnel?
+And does a zone outage still cause failures? One machine has neither hosts nor tunnels. Eighteen servers have six leaders with the load of the full scale, and a patched build samples the stacks of a late loop.
+
+One run of `a048fa77` with that patch: 18 servers, 5 client machines, 30,000/s with the customer's profile for 540 s. No request of 16.2 million failed, and there was no violation.
+
+| Period | Commit p50, ms | Commit p99 of most 2 s windows, ms | End-to-end p99 of them, ms |
+|---|---|---|---|
+| 180 s on quiet hosts | 14 | 20 to 30 | 48 to 60 |
+| The hosts withhold about 2.5 instead of 1.2 cores in all | 22 to 24 | 44 to 67 | 107 to 150 |
+| A node is paused; a zone with three of the leaders is killed | 28; 30 | 111; 268 in the first second | 333; 737 |
+| The zone is down for 30 s, and then returns with cold nodes | 17 to 35 | 30 to 110 | 72 to 231 |
+
+The longest time in which a shard committed nothing was 73 ms. **A zone outage no longer causes failures** at this size.
+
+**The network stalls, and not the leader.** Followers saw no ping for 40 to 83 ms, although the sender had sent one every 10 ms. Each machine had such a stall every one to two minutes, at multiples of 5.14 s,
+which is also the rate of its balloon's statistics interrupt. They did not coincide with reads, writes or discards of the disk. The sampled stacks showed no loop that was blocked in the kernel.
+**Wrong guesses:** a lock held by a starved compaction thread; writeback; the guest's reclaim of cold pages, which had reclaimed none on the machine that was inspected.
+
+The one election had followed such a stall: the leader's delayed pings said that it received nothing. Ignoring those reports after a gap changed nothing in the simulator,
+where a stall of 56, 62 and 68 ms causes an election by silence in 1, 7 and 10 of 10 seeds.
+
+| Option | Verdict |
+|---|---|
+| A minimum timeout of 90 ms | Slows each failover by 25 ms, also where the network never stalls |
+| The existing estimate of recurring stalls | It needs two stalls within seconds |
+| **Twice the longest network stall of the last minutes, up to 90 ms** | Chosen. After one stall of 52 ms, one of 70 ms causes no election in 3 of 3 seeds, against 0 of 3 without it. One of 75 ms still does in two |
+
+A leader that lost 0.45 cores to its host kept its shards for 200 s beside a follower that lost none: its wake-up delay stayed inside the margin. Steal itself would separate the two, and was not tried.
+
+## The fifth question
+
+With shorter waits behind contended keys, a cheaper client, and a timeout that covers stalls of the network: does the profile keep the limits on 90 servers?
+And does it keep them beside dying clients, a stalled follower, a failed leader and a lost zone? A smaller cluster has neither the packets nor the hottest keys.
+
+One run of `801463ab` with default settings. The floor was 27 and 31 ms before it, and 36 and 42 ms after the two experiments below, beside the idle servers.
+
+| 180 s | Commits/s | Commit p50 / p99, ms | End-to-end p99, ms | Aborts | Failures | Server / client CPU, µs |
+|---|---|---|---|---|---|---|
+| The customer's profile | 149,877 | 26 / **91** | **358** | 1.2% | 0.015% | 484 / 462 |
+
+**The limit of failures holds now, and both latency limits are still missed,** also as multiples of the floor. The faults were therefore not run. The failures were 4,097 refusals at overloaded keys, and 55 others.
+
+- Two client machines lost 2.65 cores each to their hosts, and had a commit p99 of 110 ms. One with little steal in that sample had 232 ms, which was not traced. The others had 70 to 84 ms. Leaders lost at most 0.13 cores in a sample of 40 s.
+- The median commit: proxy 5.8, network 6.0, node queue 1.5, round 2.2, replication 8.3 and reply pass 2.0 ms. The probe's whole median is 9 ms.
+- The slowest 1% end to end waited 0.9 s for intents.
+- Leaders changed 281 times. 22 changes were elections, against about 43 in the previous run, and 92 were for saturation. That rule had just been extended to any loop that is 95% busy.
+
+### The priority of the event loops
+
+On one leader, the loops waited in run queues for 40 to 53% of the time that they ran, in a sample that its own script disturbed. Two further runs changed the scheduling of the product's threads every 12 s, from outside.
+Cells give the range of the 2 s windows, without the first after a change.
+
+| Variant | Commit p50, ms | Commit p99, ms | End-to-end p99, ms |
+|---|---|---|---|
+| **First run.** Default, in five periods | 21 to 26 | 37 to 71 | 93 to 169 |
+| Loops only on the two cores without the network's interrupts | 22 to 24 | 47 to 60 | 115 to 142 |
+| Loops under `SCHED_IDLE` | 30 to 35 | 82 to 161 | 221 to 659 |
+| Loops under `SCHED_FIFO` | **19 to 20** | **36 to 47** | **87 to 120** |
+| Clients only on the cores without those interrupts | 21 to 23 | 43 to 49 | 99 to 121 |
+| **Second run,** on slower hosts. Default, in five periods | 25 to 39 | 63 to 167 | 160 to 1,687 |
+| Loops at nice -15; also the logs and proxies | 28 to 31; 28 to 36 | 87 to 101; 67 to 145 | 222 to 266; 176 to 1,228 |
+| Loops under `SCHED_FIFO`, twice | 24 to 25; 23 to 28 | 75 to 93; 59 to 88 | 199 to 315; 160 to 221 |
+| Also the logs | 25 to 31 | 78 to 169 | 206 to 487 |
+| Also the proxies, twice | 22 to 24; 24 to 26 | 54 to 75; 64 to 118 | 151 to 195; 167 to 288 |
+
+`SCHED_FIFO` lowered the median by up to 5 ms, and a nice value gained nothing. The hosts' own changes are as large, so the gain in the p99 is only a hint. It is not built:
+a saturated real-time loop would starve the kernel's workers on its core, so it must return to the default policy before that.

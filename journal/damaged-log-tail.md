@@ -70,3 +70,16 @@ corrupt disk in good faith.
 
 With the suspicion disabled, 17 of the scripted cases fail, but only 1 of 1,000 random seeds, and 3 report a false confirmation. A first version of the fault,
 which erased one write and left `end` to chance, failed none of 600.
+
+## Runs of destroyed batches
+
+A summary used to describe one batch, and at most 96 groups. So the loss of two adjacent batches, as in one physical sector, cost every group of the log. Options, compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| Repeat the last few summaries | Any count has a longer run |
+| Log the position of a few idle groups in each batch | Only one batch may follow the gap |
+| A table of fixed size, indexed by a hash of the group id | Collisions lose groups that the old summary kept |
+| **Each group with the age of its last batch, back to the last batch that concerns all groups** | Chosen. It is exact for any run, and takes 2 to 5 bytes per group |
+
+A segment's checkpoint concerns all groups, so a summary never spans segments. With over 90 groups on a loop, `end` can exceed a sector, and a power loss can tear it. Recovery then relies on the terminators, as after any damage to that file.

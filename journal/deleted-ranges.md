@@ -60,4 +60,10 @@ that needed it; that last rule was not timed by itself. The forward figures for 
 
 - With 30 versions, a block holds two rows. Only a layout that keeps history apart would help, and followers would then read each row that they overwrite.
 - The first scan after a burst waits for the write of its replica's buffer: 49 to 95 ms above.
-- Enumerations still visit deleted partitions. Tombstones that 0.1.0 stored get their ranges only from further deletes nearby.
+- Enumerations still visit deleted partitions.
+
+## Tombstones of 0.1.0
+
+They used to get ranges only from further deletes nearby. The upgrade of a store now samples them from the queues of the garbage collector, and leaves a hint at each, which the migration of format 4 probes.
+A pass over all rows would have delayed the start by the size of the store. A probe by the first slow scan would not have spared that scan.
+Tombstones that were collected before the upgrade are not in a queue, and cost RocksDB's steps until their compaction.

@@ -92,5 +92,6 @@ The rule that a move's target ignores candidates from before the move has only a
 
 ## Known limits
 
-With two live processes and a partition, different shards can admit different ones, and both exit. A virtual machine that is restored with its
+With two live processes and a partition, different shards can admit different ones, and both exit. That was left as it is: the survivor of a tie-break would have to recover again
+after its replacement, which is a further fault of that member, and a random tie-break would let a resumed machine evict its successor. A virtual machine that is restored with its
 memory keeps its admission, unless [a peer or its clock shows the restore](memory-restore.md).

@@ -87,6 +87,34 @@ session loops, because there an exception of one of its tasks would stop the pro
 A get of 4 MiB takes 1.3 to 2.4 times as long as in Java once its code is compiled, because the value is received whole before it is sent. The first one takes 90 to 170 ms,
 and the first 48 have a mean of 26 to 44 ms. Nothing was changed for it.
 
+## Overload
+
+The gateway had its own [pacing of refusals](bugs/refused-calls-fill-gateway.md) and [tracking of outages](bugs/waiting-calls-fill-gateway.md). Both are deleted.
+
+- **The session's limiter decides when a stream opens,** and a refused stream stays on gRPC's thread. A refusal takes about 25 µs of that thread.
+- **The limit of 512 streams is gone.** Like the 10,000 calls, it made a growing backlog look like a fixed concurrency, so the session did not shed. A finite burst of large values now meets the limit of bytes again, as in 0.2.0.
+- **The session refuses accesses to an unavailable shard** once half of the gateway's calls or bytes are in use. The default of `--max-calls` doubles, so the totals stay. Outcome queries and waits for a held key only count toward the whole limit.
+
+A gateway on 2 of 32 quiet cores with 64 connections, in thousands of commits a second, one run each:
+
+| Load | Old | New, without `StreamLimiter` |
+|---|---|---|
+| Reservations, from 4,000 to 24,000/s for 5 s | 2.2, 1.7, 3.0, 2.7, 4.1 | 2.0, 0.1, 0.3, 2.1, 4.9 |
+| End-to-end p99 in the next seconds, ms | 6,259, 5,112, 1,794, 987, 109 | 38, 16, 11, 10, 12 |
+| 9,000 callers that update 6 keys | 15.3 to 19.2 | 13.7 to 18.3 |
+| 30,000 callers that repeat refusals at once | 6.3 to 7.4 | 7.7 to 10.4 |
+
+So the recovery is fixed, and **the goodput of a short burst is not.** The compiler took 0.6 of the two cores, and the session dropped 18,000 queued calls. Commits took 2 ms in the session and up to 900 ms in the caller,
+because their requests waited in the sockets behind new streams. `StreamLimiter` was added for that: during refusals, it gives a connection at most twice its admitted streams.
+The same burst then ran in three alternating pairs. The gain in goodput is within the noise, and the second second still commits about 1,000.
+
+| Build | Commits/s in the burst | Thousands in each of its seconds | End-to-end p99 of the run, ms | Within the limits after, s |
+|---|---|---|---|---|
+| `204d454c`, the old one | 4,188; 4,410; 2,153 | 2.3, 3.6, 4.8, 5.5, 4.7; 1.9, 3.1, 6.1, 4.5, 6.5; 0.9, 1.1, 1.1, 3.8, 3.9 | 344; 5,177; 5,374 | 1; 2; 2 |
+| `9073c756` | 4,433; 4,775; 3,450 | 4.7, 1.2, 3.6, 5.6, 7.1; 2.5, 0.9, 3.1, 7.8, 9.6; 3.0, 0.9, 1.8, 6.7, 5.0 | 1,606; 1,565; 2,228 | 1; 1; 1 |
+
+Untried on a quiet machine: `-XX:PerMethodTrapLimit=0`, as for nodes with few cores, and serving the queued calls instead of dropping them.
+
 ## Build time
 
 First start with downloaded dependencies, on 8 cores of the same busy machine, two runs each:

@@ -116,3 +116,15 @@ Leads that were not followed:
 Three nodes and the clients on 8 cores at 3,000/s, before the utilization discount: the failover of a whole group took 94 ms after a pause, and 225 ms after a kill.
 In the second case the sockets closed late, and the last election ended about 150 ms after the last commit. No second wave followed either. The restart of the killed node on the same cores caused 0.5% failures.
 The election timeout has since stopped anticipating long stalls of a leader that has none; its gain was not measured.
+
+## A link that is 25 ms slower
+
+Unrelated changes shifted the simulator's seeds, and `failsOverWholeGroupWithoutSecondWave` then took 258 ms for this fault, against its limit of 250. That limit had held only on its three seeds.
+
+| Build, 24 seeds | Slowest transaction: range, mean, ms | Seeds above 250 ms | First election, ms |
+|---|---|---|---|
+| `234b8ff6` | 180 to 288, 209 | 1 | 110 to 160 |
+| `9073c756` | 176 to 258, 216 | 2 | 110 to 140 |
+
+A faster detection was not tried, because it could cause elections on stalling hosts, and no run on separate machines was left to check that. The limit of 250 ms is now an expected failure.
+The original case keeps its other assertions, with the documented limit of 300 ms.

@@ -5,7 +5,7 @@
 Optimistic validation collapses on contended keys. The design has five mechanisms against that, chosen with a model. This
 entry measures each in the product, and records a policy change that the measurements forced. Real runs used an otherwise
 idle 32-core virtual machine. The proxy adds about 0.5 ms, so `--round-trip-ms 1.5` gives a round trip of 2 ms
-([performance](../docs/performance.md#the-round-trip)).
+([performance](earlier-measurements.md#the-round-trip)).
 
 ## Each mechanism
 

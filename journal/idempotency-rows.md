@@ -40,7 +40,7 @@ bits to share a row, and 128 for a replay. A caller can find two requests of its
 ## Measurements
 
 100,000 rows with a result of 8 bytes take 59.2 bytes each in their table. With 300,000 commits on a real node, all tables together fell from about 133 to 86 bytes per commit.
-Of those, 16 are the outcome, and about 10 are the other rows of that workload.
+The same commits without a key take 27: 16 for the outcome, and the rest for the workload's own rows. In that pair of runs, the keys added 17.9 MB to the tables of rows, or 59.7 bytes each.
 
 ## Expiry
 
@@ -55,6 +55,15 @@ The aim was expiry without a scan. It is not met: a leader still pages through t
 
 By reading: each term used to start a pass at the first row, at 50,000 rows a second. At the peak a shard has 43 million, so terms shorter than 15 minutes scanned
 all the time, and never reached the last rows. A term now reads one page, and then continues where the time says.
+
+A second review kept the pass. One node with a retention of 600 s held a million keys, on a busy machine, in one run. Beyond its idle use, a pass cost 0.5 to 1.7 µs of CPU per row, so 4 to 14 µs in the life of a key.
+While the keys expired, it used 25 µs for each, with the pass and the compiler. So the deletions cost more than the scan, and an index would keep them:
+
+| Option | By calculation, per key |
+|---|---|
+| The pass | 0.5 KB of sequential reads, on the leader only |
+| An index of hash positions | 62 bytes or more, and a random read of a block of 16 KiB |
+| A local queue of row keys, which each replica deletes below a logged bound | No read and no transaction, but 73 bytes. Leader caches, checksums, repairs and feeds would each need a rule for rows that vanish, and the rows of earlier releases would still need the pass |
 
 ## A call that outlived its fence
 

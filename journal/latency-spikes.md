@@ -83,3 +83,43 @@ In the last run the loops used 7 of 16 cores, so CPU is not the limit. Two other
   Every run at 56,000/s or more that reached its compactions showed such stretches. A synthetic load of 570 MB/s for 100 s had a p99 of 1 to 8 ms on the quiet one, and 900 MB/s for 10 s never stalled. The cause inside the host is unknown.
 - **The hottest key,** by calculation: with 4 million keys and the default skew it is offered 130 writes/s at 64,000/s, and a commit takes 8 ms. The median second had an end-to-end p99 of 1.4 s,
   against 31 ms without skew on the other host. That was not isolated.
+
+## Discards are not shown to be the cause
+
+The stalls of `log-compression.md` came with discards of deleted tables. Those deletions were already paced, in steps of 4 MiB. These machines mount ext4 with `discard` and without a journal, so each step waits for the device.
+
+A C program on a quiet host synced 12 logs every 4 ms, and wrote and deleted 200 MB/s of files of 64 MiB. Each variant ran three times for 4 s, in turns.
+
+| Files | Sync p99, ms | Longest sync, ms |
+|---|---|---|
+| Never deleted | 1.5, 1.7, 1.4 | 5, 9, 5 |
+| Overwritten, so without allocation or discard | 1.3, 1.2, 1.2 | 2, 2, 2 |
+| Deleted in steps of 512 KiB | 1.3, 1.7, 1.6 | 2, 10, 3 |
+| **In steps of 4 MiB, as in the product** | 1.2, 1.2, 1.6 | 2, 2, 4 |
+| At once | 8.4, 6.5, 8.8 | 15, 11, 18 |
+
+So the existing pacing works, and neither smaller steps nor reused files gain anything there. RocksDB could reuse a file only through a native file system plug-in, because it truncates each new table.
+
+The product then ran on that host at 60,000/s for 144 s. Its device needed 0.1 to 0.2 ms per cache flush in calm seconds, and 0.5 to 4.7 ms in 13 of the 16 with a commit p99 above 50 ms.
+
+| Seconds | Discards, MB/s | Commit p99 above 50 ms |
+|---|---|---|
+| 0 to 80 | 0 | In 4, at 400 to 460 MB/s of writes. Other seconds were calm at 500 |
+| 81 to 98 | 30 to 120 | In 7 |
+| 99 to 120 | 90 to 240, with up to 540 of writes | In none |
+| 121 to 143 | 130 to 260 | In 5 |
+
+Stalls are three to four times as frequent while compactions run, but they also occur without a discard, and the highest discard rates passed without one. **The host's disk slows down for seconds, and the guest's
+counters do not show why.** On another host, 52,000/s with 4 loops met such a stall after 102 s, with flushes of up to 22 ms, and had not recovered 40 s later: 5.1% failed. Its loops, half busy before, stayed at 75 to 85%.
+
+## Sorted inserts
+
+Batches reach the memtable in key order, but RocksDB searches from the top of the skip list whenever a key is not adjacent to the previous one. With `memtable_insert_with_hint_prefix_extractor`, it starts at the previous key.
+A driver wrote the same sorted batches of 40,000 rows or deletions to two databases in turns, on a busy machine:
+
+| | ns per entry, in six memtables |
+|---|---|
+| Before | 1,733, 1,581, 1,510, 1,687, 1,710, 1,576 |
+| With the hint | 1,232, 1,170, 1,131, 1,205, 1,179, 1,197 |
+
+Inserts had 6.8% of a node's profile without RocksDB's threads, so this is about 1.5% of a commit. That is below the noise of a whole run.

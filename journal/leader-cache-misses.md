@@ -126,3 +126,11 @@ One run with a slow proxy found a cost that grew with the sessions: `ReplyBacklo
 |---|---|
 | Key states, attempts and intent owners in arrays of primitives, and requests validated in their frames | 10 to 15 µs. Every rule of the validator and of the intents would change, and a stale handle is a wrong answer |
 | Votes copied from the request's bytes | Under 2 µs: encoding all commands took 3 µs before reads were deferred. It needs the frame to outlive a queued request |
+
+## Probes in stages
+
+In an overloaded run, `Prefetcher.addRequest` itself had 3.6% of the loops' samples. The guess was that the cast of a generic result loads each value's header there, so that those misses do not overlap.
+A variant loaded the buckets, the values and the headers in three short loops, and also the buckets of insertions and removals. On one of three nodes at 7,000/s, serving requests took 2,477 samples against 2,527 and 2,596 on the others,
+and the whole loop 14,547 against 14,512 and 14,669. The time moved to the new loops, so the variant was dropped.
+
+In that run, serving requests and their replies took 24% of a loop. The tables of primitives and the validation in frames were again not built.

@@ -87,3 +87,6 @@ had 182 ms, which was not traced.
 
 With syncs of 400 ms on every disk, the first policy moved leaders without end. The simulator's default
 settings keep preferred leaders, which hid it. Since `671ef28`, health moves no leader whose syncs exceed about 35 ms. With 25 to 100 ms on all disks, leaders still change up to three times in 30 s.
+
+One transfer remained on an idle cluster. The mean delay of a slow disk falls between its syncs, so a leader in a sync reported 122 ms while its equally slow follower reported 37.
+That looked like a stalled disk, and the transfer then needed slow syncs of its own. A loop now reports at least the delay of its last two syncs, which one stall does not raise.

@@ -19,4 +19,4 @@ cache, which needs the other half.
 
 The heap no longer shrinks: with large values, the resident size had fallen from 1,602 to 892 MiB within one run, and
 first accesses to pages are [slow on virtual machines](garbage-collector.md). Neither this nor `MALLOC_ARENA_MAX=4` was
-measured by itself. [Measurements](../docs/measurements.md#memory-and-disk-space) has the peaks.
+measured by itself. [Measurements](earlier-measurements.md#memory-and-disk-space) has the peaks.

@@ -51,7 +51,8 @@ has applied a sample that is less than 2 s old. A bound on entries would not do,
 ## Samples that are not simultaneous
 
 During a drain, `status` reported "not serving" for three shards whose leaders were moving: the successors had answered before
-the transfer, and the predecessors after. It now samples again until the same shard is unsettled twice in a row. Prometheus scrapes
+the transfer, and the predecessors after. It then sampled again until the same shard was unsettled twice in a row. On a saturated machine, a healthy cluster still failed that once in CI: two samples 200 ms apart can meet one
+slow election, or a late ping and then a transfer. It now samples for up to 2 s while any shard is unsettled, which delays the report of a real outage by that much. Prometheus scrapes
 nodes seconds apart, so the rules about shards take the maximum of each series over a minute. That delays the alert by a minute.
 
 ## Keys as labels

@@ -140,4 +140,4 @@ Question for a cluster of 9 servers: do one core, 4 GiB and 24 GB of disk hold 1
 show that, because it has neither the disk space nor separate page caches and links.
 
 One run answered only the first part. Three clients of one core loaded 41.7 GB in 527 s. Each server then used 14.4 to 14.8 GB of disk and at most 1,428 MiB of memory, and had
-spent 221 to 305 s of CPU. Some shards had passed 170 terms, so leaders move often on saturated machines; that was not traced. The run ended before a rebuild.
+spent 221 to 305 s of CPU. Some shards had passed 170 terms, so leaders move often on saturated machines; [later runs](two-terabytes.md) traced that, and measured a rebuild.

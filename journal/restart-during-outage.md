@@ -63,6 +63,11 @@ Without any one of its ten rules it finds a loss, in 6 to 10 steps. The build ru
 - An arbiter became the target of a move, and then failed together with the witness. The promise is now released once the map lists its arbiter as a member.
 - **"The admission is the slow part."** On real processes it took 0.8 s after the node listened, but the [warm-up](rolling-restart.md) before it took 15 s on a busy machine. A node with a promise now leaves
   the file `outage`, and its next start omits the warm-up. So the second of three nodes that are stopped in turn also starts cold.
+- **"A witness that does not respond has failed."** An independent test stalled it for 100 to 600 ms. The promise was released and renewed only 500 ms later, so a SIGTERM or a kill in that time needed a confirmation.
+  A promise now lasts for 2 s without a majority, in which a release would let nothing commit, and a stop waits for the witness. The price is that an arbiter which fails in those 2 s has released nothing.
+- **"The first voter is as good a witness as any."** With five replicas, it stopped together with its zone. A witness is now in another zone if possible, and a voter that is stopping counts as absent.
+- **"So the witness is always in another zone."** With five replicas on six nodes, the only node outside the shard shares the zone of that witness, and cannot be its arbiter. Two of three survivors
+  then made no promise, and waited after a crash. A running process now picks among the witnesses that have an arbiter. If that one is in its own zone, a stop releases the promise and makes one to another zone.
 
 ## Sequences that now wait
 
@@ -73,6 +78,7 @@ Each begins with A unreachable for over 0.5 s.
 | A returns, and B loses C and its arbiter within one round trip | A and B served | They wait for C, for the same process of the arbiter, or for `confirm-disk --accept-data-loss` on B |
 | B restarts; C becomes unreachable before B's admission; A returns | A plain confirmation sufficed | It needs `--accept-data-loss`, which loses nothing if C's process has ended. This includes stopping the nodes one by one, and starting only A and B |
 | C fences B for a clone that is never admitted, and C restarts before it reaches B | B counted in every quorum | B counts only beside an admitted C, and logs that it must be restarted |
+| Five replicas on six nodes: B and C of one zone crash together | A plain confirmation of each sufficed | The same, but they then count only together until they are admitted |
 | A returns as C fails | The election began at once | One round trip to the arbiter precedes it |
 
 These wait as before: a crash within about a second of A's failure; a crash in a zone with no other running node, unless a further zone has one; a crash of B together with its arbiter or with C's;
@@ -97,6 +103,16 @@ In the run of 13.9 s, the event loops started after about 11 s. The first SIGTER
 
 One `verify --nodes 6` ran the three new faults. All shards served 4.7, 5.2, 1.5 and 4.7 s after SIGTERM, SIGKILL, a long pause and a clone's start. Its history had no violation, but the run failed, because
 its parser did not know a new backup format yet.
+
+Five replicas on six nodes with one loop each had two runs on a saturated machine, with a zone killed, at 200 requests a second. The times run to the first successful `status`, and include the starts of all JVMs.
+
+| Build | Load average | SIGKILL of each survivor | SIGTERM of each zone | `verify` |
+|---|---|---|---|---|
+| `46f2fd1d` | About 70, with 27% of steal | 47, 41, 43, 27 s | 23, 19 s | Failed: one commit of the cold client returned 1.5 s after its timeout. Not traced |
+| `287bc0a9` | About 70, on 16 reserved cores | 18, 18, 17, 19 s | 20 s; then four shards waited | Passed; its load ended before the last faults |
+
+In that wait, one node had exited 64 ms before the other logged the start of its stop. A process whose shard has lost its majority makes no promise, also with the earlier choice of the witness.
+It could promise nevertheless, but without a leader its log may name an ended witness, or be ahead of the witness for good. That is open.
 
 | Check | Result |
 |---|---|

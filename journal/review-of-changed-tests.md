@@ -80,6 +80,67 @@ A model that wrote none of `29513422`, `e0501688` and `5e9ce431` read their diff
 Drawing it lazily would only have changed the seed, so both cases are expected failures with their limits unchanged. Their causes are not yet known.
 
 A second reading of the diffs found checks without a successor: three cases of `SheddingRule` from `SessionLoadTest` (a finite burst over 400 ms, a saturated loop, growth in steps), shedding after expiries from `StartQueueTest`,
-a real deadline in `MultiplexingTest`, and the sync of `DirectoryStore.createObject`. They are not restored yet. The input of `SaturationDetectorTest` and a first backup on two machines are.
+a real deadline in `MultiplexingTest`, and the sync of `DirectoryStore.createObject`. `TransactionLimiterTest` and `MultiplexingTest` have them again, except the last. The input of `SaturationDetectorTest` and a first backup on two machines are.
+
+The commit that gave `GatheredLeadersTest.gathersAfterTheDefaultWarmup` its former input again also lowered the product's warm-up from 100,000 to 80,000 requests. With 100,000, the test's
+42,000 transactions do not warm a node, so the default stays at 80,000. Its effect on real processes was not measured.
 
 `S3StoreTest` runs 2 instead of 50 races for one object: the 50 passed, but took 390 s of the CI. A directory, where the product decides the race, keeps 50.
+
+## From `a048fa77` to `69518e01`
+
+A model that wrote none of the code read the diff of each test, checker, workload and script that existed at `a048fa77`. It ran only `SlowLeaderTest`, and no mutation.
+It did not review later edits of files that are new in this range, and did not decode the fuzz inputs.
+
+| Test or tool | Verdict | Evidence |
+|---|---|---|
+| The tests of the Node.js example, now `sdk/conformance` | Two checks lost | The test with a killed gateway no longer asserts that an outcome was unknown, or that a second query gives the same outcome. It still checks all rows, and adds a paused gateway and a killed leader. The other cases have successors on three forms, with a timeout of 90 instead of 30 or 60 s. `bin/check-release` runs them, and `bin/test` does not |
+| `ExpiringHold` and `Outbox` in `docs/recipes.md` | Weaker | The hold lost its 20 concurrent contenders, and the check that a confirmed hold stays; `RowExpiryTest` has a case for the latter. The outbox's relay no longer runs beside its writers |
+| `SaturatedSessionTest.startShedding` | Weaker input | It returns at the first refusal, so five tests no longer show that a session still sheds after 2.4 s of overload. Their assertions are unchanged. It has since been restored |
+| `ProtocolObserver` | A wider exemption | After a `GetVote`, as after a `Resolve`, an attempt is exempt from the check for a vote after a rejection, because a collector may abort after its own vote. The checks for second votes and contradictory decisions still apply |
+| `ShardHarness` | Slightly weaker | `GetVote` has its own queue, so four assertions that no request was sent do not see it. Only `VoteCollectionTest` checks that queue |
+| `SlowLeaderTest` | A changed workload that hides no failure | A frame costs 800 instead of 700 µs. With 700, seeds 1 to 3 commit every transaction, and those of other shards within 36 ms. Seed 2 then never throttles, which fails only the guard of the test's premise |
+| `InFlightRequests`, `ReservationClient` | Figures are not comparable across `4c4d78e4` | The generator holds up to 11 instead of 1 s of arrivals, which can lower `failed_ratio` in a fault or stall without a change of the product. Refusals also cost it less CPU. Compare two builds with one generator |
+| `bin/test`, `.ci/run` | As strict | All 20 modules run, static analysis stays in the compilation, and a failed module fails the run |
+| `MonitoringTest` | As strict for nodes | `ContinuousBackupCommandTest` checks the exempt `intervalkv_backup_` metric. `test_monitoring.py` checks `intervalkv_relay_ready` through the dashboard, and only if Prometheus is installed |
+| `ArchitectureTest` | One more dependency is allowed | `backup` may use `storage` |
+| `BlockedReadTest`, `HealthReportTest`, seed 1 of `SlowLeaderTest` | Stricter | They are no longer expected failures. No existing test became one |
+| The Raft simulator's witnesses, `WriteAheadLogModelTest`, `ChangeCopy`, `TestData`, `ShardCommandFuzzTest` | Stricter | A clone counts as a fault only while it holds a promise. The log's seeds also run with compression. Expiry times are compared, and the fuzzer also parses the layout |
+| `StatusTextTest`, `MonitorRoleTest`, `ShardFeedTest`, the fuzz inputs and all other files | As strict | They follow a new order, exception class, record boundary, field or signature, or only add cases |
+
+## From `69518e01` to `8f3bb184`
+
+A model that wrote none of the code read the diff of each test, checker, workload and script, and the product diffs that could lose data or give a wrong answer. It ran no test with real processes, and did not decode the fuzz inputs.
+It found no wrong answer. **It also missed one:** it read the [handover](contended-handover.md) of `0bec3377` without noticing its violation of real-time order, which a test on real processes found.
+
+One build had nine changes of the product or simulator reverted or disabled together. These tests failed in it: `ElectionTest`, `DiskDamageTest`, `DeletedPartitionTest`, `RowExpiryTest`, `SaturatedNodesTest`, two scans of `BlockedReadTest`,
+six new cases of `RestartDuringOutageTest`, all 12 jumps of `ClusterTimeTest`, and four of the six cases of `GatheredLeadersTest` with a slow machine. The other new tests were only read.
+
+| Test or tool | Verdict | Evidence or correction |
+|---|---|---|
+| The slow client of `ContentionTest` | A workload that was changed to pass; a successor was added | Its delay lost its outliers. With them, 52 of 300 seeds fail on `69518e01` and 57 on a build with the handover; with hints, 7 and 13. So the old case passed by its seed. A new case keeps the outliers, and bounds the retries of 100 rounds |
+| The link with 25 ms of delay in `GatheredLeadersTest` | **A fault test's limit was raised, and the system was not fixed** | It is 300 instead of 250 ms, and an expected failure keeps the old limit. Of 99 seeds, 10 exceed 250 ms on `69518e01` and 12 on `0be25c46`, with means of 212 and 219 ms. So the old case passed by its seeds. So does the new one: seeds 34 and 87 take 359 and 310 ms, against at most 288 before. The documents now state 360 ms |
+| Three seeds of `SimulationTest` | Deleted with their fixes; restored | They pass, and are now among the seeds that once failed |
+| `GatewayIsolationTest` | Weaker | Its limit of calls doubled from 4 to 8, like the default, because waiting calls now count toward it. The case with a held key has 4 waiting calls, and so no longer depends on any rule of the gateway. The other case now also checks commits and snapshots |
+| `RefusalPacerTest`, a case of `CallBudgetTest` | Deleted with their mechanisms | `GatewayOverloadTest` keeps the check that a refusal's answer stays the same. No test fills one connection with calls for an unavailable shard |
+| `AcknowledgementDelayTest`, `SessionTokenTest` | A looser limit, by design | A version far in the future may delay a result by 4.9 instead of 0.3 s. A new case bounds that by the call's timeout |
+| `StatusTextTest` | A looser limit, by design | `status` hides an outage of up to 2 s, and reports a shard as healthy if one sample in that time is. Each test that calls `status` inherits that |
+| `BlockedReadTest`, `ScriptedRaceTest` | As strict | They no longer await an acknowledgement, but assert the held decision or the session's version. The shard has the same state |
+| `DeletedPartitionTest` | As strict, but with imitated files | The present code writes the rows, and the test then stores format version 3. The queue records of 0.1.0 have the same layout. `ReleasedFilesTest` opens real files, but does not bound a scan's steps |
+| `LogDamageTest` | Stricter | Two expected failures pass, and the deleted case with 96 groups is implied by that with 97 |
+| `SaturatedNodesTest` | It can fail, but became weaker | Seed 1 began to fail, and is an expected failure with its limit unchanged. Only seed 2 still guards the added delay. Neither bounds the goodput itself |
+| `SaturatedSessionTest`, the recipes, the conformance test with faults | Restored | They have the checks again that the previous review found missing |
+| `ReservationClient` | Stricter, but its counts changed | An unsettled call is verified as not committed, and counts as failed instead of unknown |
+| `RealTimeSchedulerTest` | Conditional | It is skipped without the permission for a real-time policy |
+| `ArchitectureTest`, `ToolArchitectureTest` | Three more dependencies are allowed | `storage`, `server` and `bench` may use `scheduling` |
+| `bin/test`, the tests of leadership and of the limiter, and all other files | As strict | A failed module still fails the run. The others follow a signature or a constant of the product, or only add cases |
+
+| Deleted known issue | Is it fixed? |
+|---|---|
+| Destroyed log batches; the three seeds; a saturated leader | Yes. Their cases pass. The last has the changed frame cost of the previous section |
+| Rows that 0.1.0 deleted | For a direct upgrade. A store that `678d0f45` has upgraded has the present format version, and gets no hints. That case is a known issue again |
+| Recoveries on hundreds of saturated nodes | Only shown in the simulator, and not for votes that block a request. It is a known issue again |
+| Bursts of asynchronous sessions | No. The row was merged with that of blocking sessions |
+| An overloaded gateway, reworded | Its recovery is. Its goodput in the burst was lower than before in one run, and `StreamLimiter` has no measurement |
+
+The hints of memtable inserts used to [corrupt range deletions](https://github.com/facebook/rocksdb/pull/12558), which the product uses. That fix is from 2024, and precedes RocksDB 11.8.1.

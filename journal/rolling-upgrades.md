@@ -77,3 +77,23 @@ The patched build passed 900 simulator seeds with an upgrade; 745 finalized befo
 The changelog made `status --verify-replicas` a step of the upgrade, because earlier builds could [miscorrect a log](bugs/damaged-sector-taken-for-flipped-bit.md). No default can make that safe. The wrong value has valid
 checksums in the state, a rebuild may have copied it to the majority, and a repair by majority would then delete the last good copy. An automatic comparison could only report it, after reading all data in moments without writes.
 The upgrade neither causes nor spreads such damage, so the changelog now names the log line that makes the comparison worthwhile.
+
+## Upgrades of real clusters to 0.3.0
+
+Six nodes of each release got 5,000 rows of up to 1 MiB with 500 deletes, 200 counters, 300 idempotency keys and a backup. Three nodes were then paused under a load of bookings, which left 12 transactions undecided.
+All stopped with SIGTERM, and `b41e7ae8` started with `cluster-id`, as the changelog says. TLS was not used. Each ran once.
+
+| Release | Rows, counters and replays | Acknowledged bookings, all present | Undecided: committed, aborted | Replicas | The backup in a new cluster |
+|---|---|---|---|---|---|
+| `5712d50` | Complete, with `withUnscopedName` | 1,011 | 7, 5 | Equal | Complete |
+| `54dd0cf3` | Complete | 1,009 | 12, 0 | Equal | Complete |
+| `678d0f45` | Complete | 1,027 | 8, 4 | Equal | Complete |
+
+Each outcome query agreed with the four rows and the counter of its booking.
+
+The rolling upgrade used the archives of `b41e7ae8` without and with `next-format.patch`, on three nodes without a warm-up, under 500 reservations a second from old clients. It upgraded, rolled back, upgraded and finalized in 101 s.
+The history of 151,364 transactions had no violation and no unknown outcome; 0.41% of the attempts aborted, and 0.073% of the requests were refused. The old build then exited with 3, and left its directory unchanged.
+
+**The latency limits did not hold:** commit p99 was 305 ms. The machine was shared, with load averages of 20 to 95 on 32 cores and about a third of its CPU stolen, so that says little about the upgrade.
+**That run also replaced `node wait` with `status --wait`.** Four attempts with the literal command were ended early, none beyond the second restart. It waits until each shard has its preferred leader, and stalls kept moving leaders or
+delaying replicas: waits took from 29 s to over 130 s. The literal runbook and its limits still need a quiet machine.

@@ -123,3 +123,46 @@ omits the flushes and compactions. The rest is on the loops.
 |---|---|---|---|---|---|
 | `1b2867f` | 3 of 3 | 8.0, 7.9, 8.2 | 15, 14, 16 | 190, 176, 187 | 73, 67, 65 |
 | Release 0.1.0 | 3 of 3 | 7.0, 6.4, 6.8 | 18, 22, 23 | 249, 242, 245 | 91, 89, 87 |
+
+## Where the time goes on one machine
+
+`62460bbb` alternated with `678d0f45` on one host: 3 nodes with 4 loops on 16 cores, 12 shards, 4 million keys, 40,000/s for 110 s after a warm-up of 20 s. Steal was at most 0.2 cores.
+
+| Per commit | Limit | `678d0f45` | `62460bbb` |
+|---|---|---|---|
+| Limits held | | No, no, yes | Yes, three times |
+| Commit p99; end-to-end p99, ms | | 41, 61, 40; 137, 295, 92 | 14, 14, 14; 36, 36, 37 |
+| Loops, µs | About 50 | 149, 142, 129 | 98, 104, 86 |
+| Log threads | About 5 | 16, 15, 14 | 14, 14, 13 |
+| State writers | 14, with the next two rows | 25, 23, 21 | 12, 13, 12 |
+| Flushes | | 14, 9, 8 | 7, 7, 7 |
+| Compactions | | 24, 19, 16 | 3, 4, 3 |
+| **Server CPU** | About 70 | 234, 213, 193 | 138, 145, 124 |
+| The same in the last 45 s, in which both builds compact | | 250, 226, 203 | 131, 153, 137 |
+| Disk writes, KB | 3.3 | 10.5 | 5.4 |
+
+The ratio of the medians is 0.64, and 0.61 in the last 45 s, so **0.6 is missed.** The new build starts its first compaction after about 65 s, and had finished none. In runs of 180 s, compactions took 16 to 22 µs at the end, against 8 here.
+The real-time watchdog takes 0.4 µs.
+
+Two runs on that host offered 48,000/s for 180 s, with 5 loops and 15 shards. **Both missed the limits,** so the highest rate shown is 40,000/s for 110 s, or 2.3 times PostgreSQL's peak.
+
+| Run | Commit p50 / p99, ms | End-to-end p99, ms | Failures | Changes of leadership | Seconds with a commit p99 above 50 ms |
+|---|---|---|---|---|---|
+| First | 8.5 / 202 | 7,373 | 7.7% | 48 | 54 |
+| Second | 7.9 / 34 | 101.4 | 0.003% | 0 | 4, all before the first discard |
+
+| Stages of the second run, ms | Sum | Client | Network | Node queue | Key and intent waits | Round | Replication | Reply pass |
+|---|---|---|---|---|---|---|---|---|
+| Median commit | 7.5 | 0.3 | 1.7 | 1.6 | | 1.1 | 2.4 | 0.5 |
+| Slowest 1% of the commits | 45.9 | 1.1 | 4.6 | 2.7 | 4.0 | 2.4 | 28.7 | 2.1 |
+| Slowest 1% end to end | 697 | | | | 624 | | 31 | |
+
+Empty cells are below 2% of their row. The limit of a commit is about 1 ms, as on an idle cluster; the rest of the median is the price of rounds of 4 ms. The nodes computed on 7.9 of 16 cores, and their loops and logs waited 0.26 cores in run queues.
+
+What stands in the way of a higher rate:
+
+1. **The host's disk stalls** for a second or two (`latency-spikes.md`). The queues of the hottest keys then need several seconds to drain, which sets the end-to-end p99.
+2. **A collapse that was not traced.** The first run failed for about 50 s. Only 5 of its seconds had a slow disk, and there was no steal. In its worst second the loops ran on 7.4 cores and waited for 0.8.
+   Its slowest commits spent 164 of 472 ms in a node's queue, 150 searching for a leader and 18 reading the store. Moves to leaders with cold caches may sustain it. Neither the real-time priority nor the choice of leaders is ruled out.
+3. **The CPU profile is flat.** In a run at 52,000/s, itself overloaded, no method of the loops had more than 3%. Prefetching had about 9%, applying entries 15%, sockets 14% and compressing the log 5%.
+   RocksDB's library has no hardware CRC-32C; a loop that is probably that checksum takes a tenth of a flush.

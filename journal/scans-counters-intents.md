@@ -93,3 +93,26 @@ their bounds allow. `CounterEscrowTest` compares it with all orders of the adds.
 
 Single runs of `bench hot-key --counters` on 8 cores: before, 20,000 adds/s kept the limits, and an offered 60,000/s committed 14,700. After, 40,000/s kept them with a p99 of 19 ms, and an offered 60,000/s committed 36,900, under
 a profiler and with a backlog in the client. The runs divided the cores differently, and 40,000/s was not run before.
+
+## Scans whose cost grew with their transaction
+
+Seventeen patterns of the Java API were timed against one node, at an eighth of the key limit and near it. The gateway was not. These seven grew faster than their job. Each figure is one run.
+
+| Client CPU per row or call, µs | Count | Before, at 1/8 | Before | After |
+|---|---|---|---|---|
+| Pop a queue | 4,800 | 441 | 4,595, and a timeout | 198 |
+| Page through own puts | 4,800 | 204 | 1,485 | 102 |
+| Pages of one row | 9,600 | 294 | 803 | 193 |
+| Scan and write each partition | 4,800 | 152 | 452 | 178 |
+| Page through rows of which half are deleted | 4,800 | 32; 387 bytes | 445; 2,855 bytes | 27; 82 bytes |
+| Concurrent scans | 9,600 | 29 | 158 | 36 |
+| Concurrent reads for update | 9,600 | 30 | 112 | 22 |
+
+Each scan visited all earlier scans, copied all writes in its range, and requested one more row for each delete ahead of it. Now `ScanHistory` indexes the scans, and a scan copies only the puts that can fill its page.
+A key records between which scans it was deleted, so a pending scan ignores later writes without a copy. A page that deletes have left incomplete asks again, for four more rows per deleted one.
+So a scan behind many unread deletes takes a few round trips instead of one. `ScanModelTest` compares the pages and their validated ranges with a sorted map.
+
+## A fresh page that omitted a writer
+
+A latest page may end before a writer that has been undecided for 1 s. If the transaction had deleted one of that page's rows, the client continued at the page's version, and missed the writer's
+acknowledged commit when that was above it. An independent reading of the code found this, and a scripted case of `BlockedReadTest` showed it. The client now repeats such a page with a request that waits for the whole range.

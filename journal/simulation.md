@@ -147,3 +147,24 @@ Pacing instead lowers the throughput of a saturated writer during a repair; that
 
 Seeds 1001917, 1009408 and 1012870 on `1008367` reported a pin that expired early. In each, a deposed leader refused to renew a pin that its successor had
 created. All three passed with a barrier before only that refusal.
+
+## Seeds of the last round
+
+`339f2ad7` passed 4,997 of the 5,000 seeds from 3,300,000. No failure was a violation of the history.
+
+| Seeds | Failure | Cause | Test |
+|---|---|---|---|
+| 3300044, 3301466 | A shard with five replicas waits for a confirmation that `status` never offers | A pre-candidate that yielded to another one named its dead leader again, which restarted the 1 s wait before the offer. With three replicas, a promiser rarely has a rival with an equal log. The first guess, a recent change to the choice of the witness, was wrong | `ElectionTest`, `RestartDuringOutageTest` |
+| 3303769 | An injected I/O error ends the simulation | The simulator's own: the error outlived the process, and hit the fault that erases a log's tail | `DiskDamageTest` |
+| 4023088, on `9e07a58c` | A shard stays without a leader although all members run | A lagging member had promised to a witness that was moved away, and its arbiter had restarted. A node without the replica does not reply, so the member never renounced its admission, and blocked the election by all voters. The map now shows the removal | `RestartDuringOutageTest` |
+
+| Build | Seeds | Passed |
+|---|---|---|
+| `234b8ff6`, before the first fix | 1,500 from 4,000,000 | All but 4000718, with the symptoms of the first row |
+| Eight builds from `e6116a06` to `287bc0a9` | 11,000 from 4,002,000 | All |
+| `46f2fd1d` | 2,000 with five replicas and outages, from 5,000,000 | All |
+| `9e07a58c` | 12,000 from 4,020,000 | All but 4023088 |
+| `599a6ef4`, with its fix | 4,000 from 4,040,000 | All |
+| `8f3bb184`, the final product code | 6,000 from 4,050,000 | All |
+
+So the final code had not run 30,000 new seeds when this was written. The machine was shared, and ran 130 to 900 a minute.

@@ -33,3 +33,17 @@ select it. No collision was observed; the change is a precaution. Options:
 - A fixed range per Surefire JVM does not cover child processes, parallel modules or a second checkout.
 - Lock files need a shared directory, with permissions for every user.
 - `PortAllocator` binds the UDP port of the same number. The kernel releases it when the process exits. This was chosen.
+
+## Modules that do not wait for each other
+
+**Problem.** CI took 1,294 s on 32 cores, against a limit of 900. Maven starts a module only after the tests of its dependencies, and the longest chain has nine modules.
+
+| Option | Result |
+|---|---|
+| An extension that packages before it tests (`maven-turbo-builder`) | Not available to this build |
+| Fewer or smaller tests | Rejected: the cores were idle for much of the run |
+| **Install all modules into a private repository, then test four at a time** | 732 s in one run beside other builds: 290 s of compilation, and 399 s for the slowest module |
+
+The simulation runs at the lowest priority, because its result does not depend on real time. In that run, at a load average of 60, one test failed: a node's warm-up outlasted its timeout and had not yet deleted its files.
+
+A second run, at a similar load, took 887 s, and that warm-up timed out in two tests. `cli` and `tools`, which both start real clusters, now run in turn.

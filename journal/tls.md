@@ -34,7 +34,7 @@ Two defects came from the second thread:
 
 ## Cost
 
-`bench reservation` at 30,000/s on a quiet machine, with the [command of the manual](../docs/measurements.md#tls). Three rounds of these three variants in turn:
+`bench reservation` at 30,000/s on a quiet machine, with the [command of the manual](earlier-measurements.md#tls). Three rounds of these three variants in turn:
 
 | | Server CPU per commit, µs | Client CPU per commit, µs | Commit p50, ms | Commit p99, ms | Packets per commit |
 |---|---|---|---|---|---|

@@ -35,7 +35,11 @@
     <file>
       <!-- A symbolic link in the repository. -->
       <source>../gateway/src/main/proto/intervalkv/v1/gateway.proto</source>
-      <outputDirectory>examples/node</outputDirectory>
+      <outputDirectory>sdk/node</outputDirectory>
+    </file>
+    <file>
+      <source>../gateway/src/main/proto/intervalkv/v1/gateway.proto</source>
+      <outputDirectory>sdk/python</outputDirectory>
     </file>
   </files>
   <fileSets>
@@ -51,6 +55,8 @@
         <include>bin/lib/*.sh</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>sdk/node/**</include>
+        <include>sdk/python/**</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
@@ -63,8 +69,13 @@
       </includes>
       <excludes>
         <exclude>examples/*/target/**</exclude>
-        <exclude>examples/node/node_modules/**</exclude>
-        <exclude>examples/node/gateway.proto</exclude>
+        <exclude>sdk/*/gateway.proto</exclude>
+        <exclude>sdk/node/dist/**</exclude>
+        <exclude>sdk/node/node_modules/**</exclude>
+        <exclude>sdk/node/src/generated/**</exclude>
+        <exclude>sdk/python/**/_gateway_pb2.*</exclude>
+        <exclude>sdk/python/**/__pycache__/**</exclude>
+        <exclude>sdk/python/.*_cache/**</exclude>
       </excludes>
     </fileSet>
     <fileSet>

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>io.intervalkv</groupId>
+      <artifactId>intervalkv-scheduling</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.intervalkv</groupId>
       <artifactId>intervalkv-memory-storage</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -4,8 +4,8 @@
 # Runs Maven with the directory $1 as its local repository. Maven only reads the user's own one,
 # where a release's artifacts would be picked up by later builds.
 run_isolated_maven() {
-  ./mvnw --batch-mode --quiet "-Dmaven.repo.local=$1" "-Dmaven.repo.local.tail=$HOME/.m2/repository" \
-    "${@:2}"
+  ./mvnw --batch-mode --no-transfer-progress "-Dmaven.repo.local=$1" \
+    "-Dmaven.repo.local.tail=$HOME/.m2/repository" "${@:2}"
 }
 
 # Prints the Maven option that gives each state of the sources its own version.

@@ -13,4 +13,4 @@ which fail without the fix.
 
 **Cost.** Two bytes per batch and one or two per group, a new record type, and version 2 of `end`, which has 510 bytes.
 
-**Limit.** All groups are still suspect after the loss of consecutive batches, of a batch with over 96 groups, or of one with a record that concerns the whole loop.
+**Limit.** All groups are still suspect after the loss of a batch with a record that concerns the whole loop. Consecutive batches, and those with over 96 groups, were [confined later](../damaged-log-tail.md#runs-of-destroyed-batches).

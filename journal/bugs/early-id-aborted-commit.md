@@ -14,5 +14,6 @@
 **Open.** On the event loop, `getId` must return without a request, so both aborts remain there, and `runTransaction` retries them.
 `commitsEveryTransactionWithAnEarlyIdOnAnAvailableShard` is expected to fail. The draw prefers a shard that has replied within the last second, which leaves only idle sessions.
 That test has no reply at all, so only an id that names no shard could pass it, and each outcome query would then have to ask all shards.
+Only the home shard keeps an outcome, so that would change the protocol and the stored data.
 
 **Cost.** Such a call takes the round that the commit took before, and 1 s for each silent shard that it draws.

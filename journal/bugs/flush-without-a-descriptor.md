@@ -13,3 +13,4 @@ The last one also ended its process.
 
 **Limit.** Another thread can take the descriptor first, and reads open files without a callback (`finishesAReadOnceADescriptorIsFree`).
 Repeating the failed step of a cursor was not tried: a wrong position would skip a row, which is worse than a restart.
+A new iterator could continue at the last key, but only on the same view. That needs an explicit snapshot, and so RocksDB's mutex, for each read from the disk.

@@ -1,5 +1,7 @@
 # Calls for a key that an outage holds fill the gateway
 
+The fix below has since been [replaced](../gateway.md#overload).
+
 **Found by** the developer who fixed [the calls for an unavailable shard](waiting-calls-fill-gateway.md). Calls for free keys got `OVERLOADED`.
 
 **Cause.** A transaction with an unavailable participant holds its keys on healthy shards. Calls that waited for such a key had accessed no unavailable shard, and so

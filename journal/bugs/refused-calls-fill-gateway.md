@@ -1,5 +1,7 @@
 # Refused calls starved the admitted ones in the gateway
 
+The fix below has since been [replaced](../gateway.md#overload).
+
 **Found by** a developer who measured the goodput of an overloaded gateway, with callers that repeat a refused transaction at once.
 
 **Cause.** There are two. A refused call counted toward `--max-calls` until its stream had closed, so refused calls could exclude all others. And a

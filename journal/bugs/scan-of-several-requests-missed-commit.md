@@ -12,4 +12,12 @@ a concurrent read raises the transaction's view, a row is deleted at that versio
 
 **Tests.** `BlockedReadTest.includesAcknowledgedCommitInAScanOfSeveralRequests` and `includesAcknowledgedCommitInAScanThatGrowsAtAHigherVersion`. Each misses the row without the fix.
 
-**Cost.** The earlier fault is open again, except for snapshots (`scansFreshPageThatEndsBeforeHeldKey`, an expected failure). Its fix needs the end of the fresh range in the reply.
+**Second fix.** That left the earlier fault open, except for snapshots. A page that selects the version now omits a stalled writer under three conditions, and its reply says so.
+
+| Use of the version beyond the page | Guard |
+|---|---|
+| The next request of the same call | The page has all rows of a request for fewer than the maximum, so the call ends with it |
+| A repetition at a higher view | It takes the latest version. Only pages that have omitted a writer do, and each has waited 1 s, so busy queues cannot raise each other's version |
+| Later reads of a snapshot | The leader has the cluster time, on which those rely for all other keys too |
+
+`scansFreshPageThatEndsBeforeHeldKey` passes.

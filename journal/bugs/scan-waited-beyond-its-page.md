@@ -13,4 +13,4 @@ Enumerations still wait. They need every shard, including the unavailable one, s
 
 **Cost.** Such a page takes 1 s, and a blocked scan reads the rows before the held key once a second.
 
-**Partly undone.** It made [fresh scans stale](scan-of-several-requests-missed-commit.md), and now applies only to scans at a given version.
+**Restricted.** It made [fresh scans stale](scan-of-several-requests-missed-commit.md), which now omit a writer only under further conditions.

@@ -155,7 +155,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: intervalkv, severity: warning}
             exp_annotations:
-              summary: "The node's certificate expires within 30 days."
+              summary: "The certificate expires within 30 days."
   - interval: 1m
     input_series:
       - {series: 'intervalkv_max_undecided_seconds{job="intervalkv"}', values: 6+60x5}
@@ -374,3 +374,54 @@ tests:
           - exp_labels: {job: intervalkv, severity: warning}
             exp_annotations:
               summary: "2 nodes cannot reach a node with which they share a shard. Run 'intervalkv status'."
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="backup-intervalkv", instance="a"}', values: 0x5}
+      - {series: 'up{job="backup-intervalkv-ok"}', values: 1x5}
+      - {series: 'intervalkv_backup_lag_seconds{job="backup-intervalkv", instance="b"}', values: 6x5}
+      - {series: 'intervalkv_backup_lag_seconds{job="backup-intervalkv-ok"}', values: 5x5}
+    alert_rule_test:
+      - {alertname: IntervalKvClusterDown, eval_time: 2m}
+      - {alertname: IntervalKvBackupLagging, eval_time: 0m}
+      - alertname: IntervalKvBackupDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: backup-intervalkv, instance: a, severity: critical}
+            exp_annotations:
+              summary: "The continuous backup is not running. Start it again within the retention of its feed."
+      - alertname: IntervalKvBackupLagging
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: backup-intervalkv, instance: b, severity: critical}
+            exp_annotations:
+              summary: "The continuous backup is over 5 s behind. See its log, and 'intervalkv undecided'."
+  - interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{job="gateway-intervalkv", instance="a"}', values: 1 1 2 3 4x8}
+      - {series: 'process_start_time_seconds{job="intervalkv", instance="ok"}', values: 1 1 2 3x9}
+      - {series: 'process_start_time_seconds{job="other"}', values: 1+1x12}
+      - {series: 'jvm_memory_used_bytes{job="intervalkv", instance="b", area="heap"}', values: 86x12}
+      - {series: 'jvm_memory_max_bytes{job="intervalkv", instance="b", area="heap"}', values: 100x12}
+      - {series: 'jvm_memory_used_bytes{job="intervalkv", instance="ok", area="heap"}', values: 99 99 40 99 99 40 99 99 40 99 99 99 99}
+      - {series: 'jvm_memory_max_bytes{job="intervalkv", instance="ok", area="heap"}', values: 100x12}
+      - {series: 'intervalkv_relay_ready{job="proxy-intervalkv", instance="c"}', values: 0x12}
+      - {series: 'intervalkv_relay_ready{job="proxy-intervalkv", instance="ok"}', values: 1x12}
+    alert_rule_test:
+      - alertname: IntervalKvRestartLoop
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: gateway-intervalkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: "The process has restarted 3 times in 15 minutes. Read its log."
+      - alertname: IntervalKvHeapNearLimit
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: intervalkv, instance: b, area: heap, severity: warning}
+            exp_annotations:
+              summary: "Over 85% of the heap stays in use. The process exits when it is exhausted."
+      - alertname: IntervalKvRelayDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: proxy-intervalkv, instance: c, severity: warning}
+            exp_annotations:
+              summary: "The gateway or proxy is down, or reaches no node. /ready gives the reason."

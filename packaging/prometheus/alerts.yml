@@ -120,7 +120,7 @@ groups:
         expr: intervalkv_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The node's certificate expires within 30 days."
+          summary: "The certificate expires within 30 days."
       - alert: IntervalKvTransactionsUndecided
         expr: max by (job) (intervalkv_max_undecided_seconds) > 5
         for: 1m
@@ -160,3 +160,43 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shards lost their leaders over 10 times in 15 minutes on average."
+  # One scrape job, whose name starts with "backup-intervalkv", holds the continuous backups.
+  - name: intervalkv-backup
+    rules:
+      - alert: IntervalKvBackupDown
+        expr: up{job=~"backup-intervalkv.*"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup is not running. Start it again within the retention of its feed."
+      - alert: IntervalKvBackupLagging
+        expr: intervalkv_backup_lag_seconds > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup is over 5 s behind. See its log, and 'intervalkv undecided'."
+  # These cover every process. The jobs of gateways and proxies start with "gateway-intervalkv" and
+  # "proxy-intervalkv".
+  - name: intervalkv-processes
+    rules:
+      - alert: IntervalKvRestartLoop
+        # A process that restarts within a minute never triggers the alert for being down.
+        expr: changes(process_start_time_seconds{job=~"(.+-)?intervalkv.*"}[15m]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "The process has restarted {{ $value }} times in 15 minutes. Read its log."
+      - alert: IntervalKvHeapNearLimit
+        # The minimum is the size after a collection.
+        expr: |
+          min_over_time(jvm_memory_used_bytes{job=~"(.+-)?intervalkv.*", area="heap"}[5m])
+            > 0.85 * jvm_memory_max_bytes{area="heap"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 85% of the heap stays in use. The process exits when it is exhausted."
+      - alert: IntervalKvRelayDown
+        expr: up{job=~"(gateway|proxy)-intervalkv.*"} == 0 or intervalkv_relay_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway or proxy is down, or reaches no node. /ready gives the reason."

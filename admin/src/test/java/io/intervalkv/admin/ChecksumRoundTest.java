@@ -115,7 +115,7 @@ class ChecksumRoundTest {
     }
 
     private void sendReply(long requestId, Reply reply) {
-      connection.send(new ReplyFrame(requestId, 0, 1, 1, 0, false, reply));
+      connection.send(new ReplyFrame(requestId, 0, 0, 1, 1, 0, false, reply));
     }
 
     @Override

@@ -9,7 +9,6 @@ import io.intervalkv.client.SnapshotTransaction;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +28,7 @@ public final class Backup {
   /** After this time without a new segment, a machine copies the file of another one too. */
   private static final Duration TAKEOVER_DELAY = WorkerPool.TICK_INTERVAL.multipliedBy(15);
 
+  private final Database database;
   private final ObjectStore store;
   private final BackupPlan plan;
   private final PinnedSnapshot snapshot;
@@ -43,6 +43,7 @@ public final class Backup {
       BackupPlan plan,
       Duration pinDuration,
       TransferSettings settings) {
+    this.database = database;
     this.store = store;
     this.plan = plan;
     this.snapshot = database.openSnapshot(SnapshotToken.parse(plan.snapshotToken()));
@@ -72,19 +73,59 @@ public final class Backup {
       Duration takeoverDelay,
       TransferSettings settings)
       throws IOException, InterruptedException {
+    return startBackup(database, store, pinDuration, () -> {}, settings)
+        .completeBackup(takeoverDelay);
+  }
+
+  /**
+   * Pins a snapshot, or opens that of the store's incomplete backup.
+   *
+   * @param prePinTask runs before a new pin, once the store is known to be empty
+   */
+  static Backup startBackup(
+      Database database,
+      ObjectStore store,
+      Duration pinDuration,
+      WorkerPool.Task prePinTask,
+      TransferSettings settings)
+      throws IOException, InterruptedException {
     BackupPlan plan =
         settings.machine().isCoordinator()
-            ? selectPlan(database, store, pinDuration, settings)
+            ? selectPlan(database, store, pinDuration, prePinTask, settings)
             : joinPlan(database, store, settings);
-    Backup backup = new Backup(database, store, plan, pinDuration, settings);
-    Manifest manifest = backup.completeFiles(takeoverDelay);
-    SnapshotPins.releasePin(database, backup.snapshot.getToken(), settings.log());
-    deleteWorkObjects(store);
+    return new Backup(database, store, plan, pinDuration, settings);
+  }
+
+  SnapshotToken getToken() {
+    return snapshot.getToken();
+  }
+
+  TransferResult completeBackup() throws IOException, InterruptedException {
+    return completeBackup(TAKEOVER_DELAY);
+  }
+
+  private TransferResult completeBackup(Duration takeoverDelay)
+      throws IOException, InterruptedException {
+    Manifest manifest = completeFiles(takeoverDelay);
+    SnapshotPins.releasePin(database, getToken(), settings.log());
+    discardWork(database, store, settings.log());
     TransferResult result = manifest.createResult();
     if (result.rowCount() == 0) {
       settings.log().accept("warning: the selection is empty: all rows");
     }
     return result;
+  }
+
+  /**
+   * Releases the pins of all runs in a complete backup's store, and deletes their work objects.
+   * Before the completion, a pin without a plan could be that of a process that is starting.
+   */
+  static void discardWork(Database database, ObjectStore store, Consumer<String> log)
+      throws IOException {
+    for (SnapshotToken token : BackupPlan.listPins(store, store.listObjects().keySet())) {
+      SnapshotPins.releasePin(database, token, log);
+    }
+    deleteWorkObjects(store);
   }
 
   /** Deletes an incomplete backup, and releases its pin through a session of {@code connector}. */
@@ -101,7 +142,7 @@ public final class Backup {
     }
     if (!names.contains(Manifest.OBJECT_NAME)) {
       for (String name : names) {
-        if (Manifest.isSegmentName(name)) {
+        if (Manifest.isSegmentName(name) || ChangeLog.isSegmentName(name)) {
           store.deleteObject(name);
         }
       }
@@ -110,7 +151,11 @@ public final class Backup {
   }
 
   private static BackupPlan selectPlan(
-      Database database, ObjectStore store, Duration pinDuration, TransferSettings settings)
+      Database database,
+      ObjectStore store,
+      Duration pinDuration,
+      WorkerPool.Task prePinTask,
+      TransferSettings settings)
       throws IOException, InterruptedException {
     Set<String> names = store.listObjects().keySet();
     Optional<BackupPlan> plan = BackupPlan.findPlan(store);
@@ -134,9 +179,7 @@ public final class Backup {
                   ? " has an incomplete backup that cannot be continued; discard it with --abandon"
                   : " is not empty"));
     }
-    for (SnapshotToken token : BackupPlan.listPins(store, names)) {
-      SnapshotPins.releasePin(database, token, settings.log());
-    }
+    prePinTask.runTask();
     return BackupPlan.createPlan(database, store, pinDuration, settings);
   }
 
@@ -201,7 +244,7 @@ public final class Backup {
   }
 
   private void writeManifest() throws IOException {
-    Instant time = Instant.EPOCH.plus(snapshot.getToken().version(), ChronoUnit.MICROS);
+    Instant time = VersionTimes.convertToTime(getToken().version());
     List<FileSummary> files = shards.stream().map(ShardBackup::getSummary).toList();
     Manifest manifest = new Manifest(plan.snapshotToken(), time.toString(), files);
     // An --abandon of another process may have deleted segments that this one had stored.

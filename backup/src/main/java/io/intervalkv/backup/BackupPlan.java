@@ -24,7 +24,10 @@ record BackupPlan(String snapshotToken, List<String> cursors) {
     return JsonFiles.findObject(store, OBJECT_NAME, BackupPlan.class);
   }
 
-  /** Pins a snapshot, and stores its plan before any segment exists. */
+  /**
+   * Pins a snapshot, and stores its plan before any segment exists. With {@code --resume}, returns
+   * the plan of another process that was faster.
+   */
   static BackupPlan createPlan(
       Database database, ObjectStore store, Duration pinDuration, TransferSettings settings)
       throws IOException, InterruptedException {
@@ -38,14 +41,20 @@ record BackupPlan(String snapshotToken, List<String> cursors) {
         new BackupPlan(
             snapshot.getToken().toString(),
             snapshot.createCursorsForAllNamespaces().stream().map(Object::toString).toList());
-    // The store's client may have repeated its own successful request.
-    if (!JsonFiles.createObject(store, OBJECT_NAME, plan)
-        && !findPlan(store).equals(Optional.of(plan))) {
-      snapshot.close();
-      throw new TransferException(
-          "another process has started a backup into " + store.getLocation());
+    if (JsonFiles.createObject(store, OBJECT_NAME, plan)) {
+      return plan;
     }
-    return plan;
+    // The store's client may have repeated its own successful request.
+    Optional<BackupPlan> storedPlan = findPlan(store);
+    if (!storedPlan.equals(Optional.of(plan))) {
+      snapshot.close();
+    }
+    return storedPlan
+        .filter(stored -> stored.equals(plan) || settings.isResumeAllowed())
+        .orElseThrow(
+            () ->
+                new TransferException(
+                    "another process has started a backup into " + store.getLocation()));
   }
 
   /** Returns false if a process with the same machine index has joined the backup before. */

@@ -1,5 +1,6 @@
 package io.intervalkv.backup;
 
+import io.intervalkv.client.Change;
 import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
@@ -8,12 +9,15 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes the blocks of a backup's row files, as described in docs/backup.md. */
+/** Encodes the blocks of a backup's rows and changes, as described in docs/backup.md. */
 final class BlockFormat {
   /** A page ends with the row that exceeds its target size, which is far below the other half. */
   private static final int MAX_PAYLOAD_BYTES = 2 * Limits.MAX_VALUE_BYTES;
@@ -25,9 +29,12 @@ final class BlockFormat {
 
   private static final int ROWS_TYPE = 1;
   private static final int TRAILER_TYPE = 2;
+  private static final int CHANGES_TYPE = 3;
   private static final int BYTES_TYPE = 0;
   private static final int COUNTER_TYPE = 1;
-  private static final int MAX_ROW_OVERHEAD_BYTES = 16;
+  private static final int DELETION_TYPE = 2;
+  private static final int EXPIRING_TYPE = 3;
+  private static final int MAX_ROW_OVERHEAD_BYTES = 24;
 
   /** The offsets are those in the file. A trailer has no rows. */
   record Block(List<Row> rows, long offset, long endOffset, long checksum) {}
@@ -46,7 +53,7 @@ final class BlockFormat {
   record StoredTrailer(Trailer trailer, long checksum) {}
 
   interface BlockVisitor {
-    void visitBlock(Block block) throws InterruptedException;
+    void visitBlock(Block block) throws IOException, InterruptedException;
   }
 
   private BlockFormat() {}
@@ -57,19 +64,52 @@ final class BlockFormat {
     writer.writeInt(0);
     writer.writeByte(ROWS_TYPE);
     for (Row row : rows) {
-      row.key().encode(writer);
-      switch (row.value()) {
-        case Value.Bytes(byte[] bytes) -> {
-          writer.writeByte(BYTES_TYPE);
-          writer.writeBytes(bytes);
-        }
-        case Value.Counter(long counter) -> {
-          writer.writeByte(COUNTER_TYPE);
-          writer.writeLong(counter);
-        }
-      }
+      writeRow(writer, row.key(), row.value(), row.expiryTime());
     }
     return finishBlock(writer, previousChecksum);
+  }
+
+  static EncodedBlock encodeChanges(List<Change> changes, long previousChecksum) {
+    BinaryWriter writer =
+        new BinaryWriter(
+            changes.stream().mapToInt(BlockFormat::estimateChangeBytes).sum()
+                + MAX_ROW_OVERHEAD_BYTES);
+    writer.writeInt(0);
+    writer.writeByte(CHANGES_TYPE);
+    changes.forEach(change -> writeChange(writer, change));
+    return finishBlock(writer, previousChecksum);
+  }
+
+  static int estimateChangeBytes(Change change) {
+    return Long.BYTES
+        + MAX_ROW_OVERHEAD_BYTES
+        + change.key().getSizeBytes()
+        + (change.value() instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
+  }
+
+  /** Begins with the version, so the encodings of one key's changes sort by it. */
+  static void writeChange(BinaryWriter writer, Change change) {
+    writer.writeLong(change.version());
+    writeRow(writer, change.key(), change.value(), change.expiryTime());
+  }
+
+  private static void writeRow(
+      BinaryWriter writer, Key key, @Nullable Value value, @Nullable Instant expiryTime) {
+    key.encode(writer);
+    switch (value) {
+      case null -> writer.writeByte(DELETION_TYPE);
+      case Value.Bytes(byte[] bytes) -> {
+        writer.writeByte(expiryTime == null ? BYTES_TYPE : EXPIRING_TYPE);
+        writer.writeBytes(bytes);
+        if (expiryTime != null) {
+          writer.writeLong(VersionTimes.convertToVersion(expiryTime));
+        }
+      }
+      case Value.Counter(long counter) -> {
+        writer.writeByte(COUNTER_TYPE);
+        writer.writeLong(counter);
+      }
+    }
   }
 
   static EncodedBlock encodeTrailer(Trailer trailer, long previousChecksum) {
@@ -116,6 +156,26 @@ final class BlockFormat {
         offset,
         offset + bytes.position() - startPosition,
         getLastChecksum(bytes));
+  }
+
+  /** Checks a whole segment of changes, and passes those of each block to {@code visitor}. */
+  static void decodeChangeSegment(
+      ByteBuffer bytes, long initialChecksum, Consumer<List<Change>> visitor) {
+    for (long checksum = initialChecksum; ; checksum = getLastChecksum(bytes)) {
+      BinaryReader payload = readPayload(bytes, checksum);
+      int type = payload.readByte();
+      if (type == TRAILER_TYPE && !bytes.hasRemaining()) {
+        return;
+      }
+      if (type != CHANGES_TYPE) {
+        throw new MalformedDataException("a block has the unexpected type " + type);
+      }
+      List<Change> changes = new ArrayList<>();
+      while (payload.hasRemaining()) {
+        changes.add(readChange(payload));
+      }
+      visitor.accept(changes);
+    }
   }
 
   static StoredTrailer readTrailer(ObjectStore store, String name, long sizeBytes)
@@ -167,19 +227,33 @@ final class BlockFormat {
   private static List<Row> decodeRows(BinaryReader reader) {
     List<Row> rows = new ArrayList<>();
     while (reader.hasRemaining()) {
-      Key key = Key.decode(reader);
-      int type = reader.readByte();
-      rows.add(
-          new Row(
-              key,
-              switch (type) {
-                case BYTES_TYPE -> new Value.Bytes(reader.readBytes());
-                case COUNTER_TYPE -> new Value.Counter(reader.readLong());
-                default ->
-                    throw new MalformedDataException("the value type " + type + " is unknown");
-              }));
+      rows.add(readRow(reader, Key.decode(reader), reader.readByte()));
     }
     return rows;
+  }
+
+  static Change readChange(BinaryReader reader) {
+    long version = reader.readNonNegativeLong();
+    Key key = Key.decode(reader);
+    int type = reader.readByte();
+    if (type == DELETION_TYPE) {
+      return new Change(key, version, null);
+    }
+    Row row = readRow(reader, key, type);
+    return new Change(key, version, row.value(), row.expiryTime());
+  }
+
+  private static Row readRow(BinaryReader reader, Key key, int type) {
+    return switch (type) {
+      case BYTES_TYPE -> new Row(key, new Value.Bytes(reader.readBytes()));
+      case EXPIRING_TYPE ->
+          new Row(
+              key,
+              new Value.Bytes(reader.readBytes()),
+              VersionTimes.convertToTime(reader.readNonNegativeLong()));
+      case COUNTER_TYPE -> new Row(key, new Value.Counter(reader.readLong()));
+      default -> throw new MalformedDataException("the value type " + type + " is unknown");
+    };
   }
 
   /** Includes the previous checksum, so the last one depends on all blocks and on their order. */

@@ -82,7 +82,7 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   @Override
-  public boolean createObject(String name, byte[] content) throws IOException {
+  public boolean createObject(String name, byte[] content, int length) throws IOException {
     if (!Files.isDirectory(workDirectory)) {
       DurableFiles.createDirectories(workDirectory);
       // If that fails, the modes of the files still protect them.
@@ -91,7 +91,7 @@ public final class DirectoryStore implements ObjectStore {
     Path temporaryFile = workDirectory.resolve("temporary-" + UUID.randomUUID());
     Path file = directory.resolve(name);
     try {
-      DurableFiles.writeFile(temporaryFile, content);
+      DurableFiles.writeFile(temporaryFile, content, length);
       // A move would check for the target first, and so could replace that of another process.
       Files.createLink(file, temporaryFile);
       return true;

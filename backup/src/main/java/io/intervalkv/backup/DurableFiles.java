@@ -15,11 +15,11 @@ final class DurableFiles {
   private DurableFiles() {}
 
   /** Syncs the content through the descriptor that wrote it, which sees each writeback error. */
-  static void writeFile(Path file, byte[] content) throws IOException {
+  static void writeFile(Path file, byte[] content, int length) throws IOException {
     Files.deleteIfExists(file);
     try (FileChannel channel =
         PrivateFiles.openFile(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-      Channels.newOutputStream(channel).write(content);
+      Channels.newOutputStream(channel).write(content, 0, length);
       channel.force(true);
     }
   }

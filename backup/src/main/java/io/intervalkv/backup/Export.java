@@ -201,11 +201,11 @@ public final class Export {
         : "the namespaces " + new Gson().toJson(namespaces);
   }
 
-  private static Path resolveWorkDirectory(Path file) {
+  static Path resolveWorkDirectory(Path file) {
     return Path.of(file + ".incomplete");
   }
 
-  private static void requireAbsent(Path file) {
+  static void requireAbsent(Path file) {
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new TransferException(file + " already exists");
     }

@@ -44,7 +44,7 @@ final class ImportWriter {
 
   /** Throws if {@code batch} would change a row of {@code view}. Precedes the first write. */
   static void checkBatch(ReadView view, Batch batch) {
-    List<VersionedValue> rows = findDifferentRows(view, batch.collectValues());
+    List<VersionedValue> rows = findDifferentRows(view, batch.collectRows());
     if (!rows.isEmpty()) {
       throw createConflict(rows.getFirst().key(), "nothing was written; repeat the import with");
     }
@@ -102,25 +102,27 @@ final class ImportWriter {
     if (previousList.typedValue() != null) {
       transaction.restoreRow(createArchiveKey(batch, previousList), previousList.typedValue());
     }
-    Map<Key, Value> values = batch.collectValues();
+    Map<Key, Row> newRows = batch.collectRows();
     if (policy != ExistingRowPolicy.OVERWRITE) {
-      for (Key key : findForeignKeys(transaction, batch, findDifferentRows(transaction, values))) {
+      for (Key key : findForeignKeys(transaction, batch, findDifferentRows(transaction, newRows))) {
         if (policy == ExistingRowPolicy.REFUSE) {
           throw createConflict(key, "the import is incomplete; continue it with --resume and");
         }
-        values.remove(key);
+        newRows.remove(key);
       }
     }
-    values.forEach(transaction::restoreRow);
-    transaction.restoreRow(listKey, encodeKeyList(values.keySet()));
+    newRows.values().forEach(row -> row.writeRow(transaction));
+    transaction.restoreRow(listKey, encodeKeyList(newRows.keySet()));
   }
 
-  /** Returns the rows that differ from {@code values}, and removes the equal ones from that map. */
-  private static List<VersionedValue> findDifferentRows(ReadView view, Map<Key, Value> values) {
-    List<VersionedValue> rows = view.getAllVersioned(List.copyOf(values.keySet()));
-    rows.forEach(row -> values.remove(row.key(), row.typedValue()));
+  /**
+   * Returns the rows that differ from {@code newRows}, and removes the equal ones from that map.
+   */
+  private static List<VersionedValue> findDifferentRows(ReadView view, Map<Key, Row> newRows) {
+    List<VersionedValue> rows = view.getAllVersioned(List.copyOf(newRows.keySet()));
+    rows.forEach(row -> newRows.remove(row.key(), Row.convertValue(row)));
     return rows.stream()
-        .filter(row -> row.typedValue() != null && values.containsKey(row.key()))
+        .filter(row -> row.typedValue() != null && newRows.containsKey(row.key()))
         .toList();
   }
 

@@ -36,7 +36,8 @@ final class JsonFiles {
 
   /** Replaces {@code file} atomically and durably, through {@code temporaryFile}. */
   static void writeFile(Path file, Path temporaryFile, Record content) throws IOException {
-    DurableFiles.writeFile(temporaryFile, encodeDocument(content));
+    byte[] document = encodeDocument(content);
+    DurableFiles.writeFile(temporaryFile, document, document.length);
     DurableFiles.moveFile(temporaryFile, file);
   }
 
@@ -55,7 +56,16 @@ final class JsonFiles {
     if (size.isEmpty()) {
       return Optional.empty();
     }
-    byte[] bytes = store.readRange(name, 0, (int) Math.min(size.getAsLong(), MAX_DOCUMENT_BYTES));
+    byte[] bytes;
+    try {
+      bytes = store.readRange(name, 0, (int) Math.min(size.getAsLong(), MAX_DOCUMENT_BYTES));
+    } catch (IOException exception) {
+      // Another process may have deleted the object meanwhile.
+      if (store.findSize(name).isEmpty()) {
+        return Optional.empty();
+      }
+      throw exception;
+    }
     return Optional.of(decodeDocument(store.describeObject(name), bytes, type));
   }
 

@@ -4,13 +4,18 @@ import com.google.gson.Strictness;
 import com.google.gson.stream.JsonReader;
 import com.google.gson.stream.JsonToken;
 import io.intervalkv.client.Value;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.TaggedValues;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +39,8 @@ final class JsonLineDecoder {
           "sort_base64",
           "value",
           "value_base64",
-          "counter");
+          "counter",
+          "expiry_time");
   private static final Pattern COLUMN = Pattern.compile(" at line 1 column (\\d+)");
 
   /** Data frames write integers as floating-point numbers, which round none of up to 15 digits. */
@@ -75,7 +81,25 @@ final class JsonLineDecoder {
       throw new IllegalArgumentException(
           "namespaces that start with \"" + Key.RESERVED_NAMESPACE_PREFIX + "\" are reserved");
     }
-    return new Row(key, decodeValue(fields));
+    Value value = decodeValue(fields);
+    String expiryText = fields.get("expiry_time");
+    if (expiryText != null && value instanceof Value.Counter) {
+      throw new IllegalArgumentException("a counter cannot have the field \"expiry_time\"");
+    }
+    return new Row(key, value, expiryText == null ? null : parseExpiryTime(expiryText));
+  }
+
+  private static Instant parseExpiryTime(String text) {
+    try {
+      Instant time = OffsetDateTime.parse(text).toInstant();
+      long micros = VersionTimes.convertToVersion(time.plusNanos(999));
+      ArgumentChecks.checkRange("expiry_time", micros, 1, TaggedValues.MAX_EXPIRY_MICROS);
+      return VersionTimes.convertToTime(micros);
+    } catch (DateTimeException | IllegalArgumentException _) {
+      // The cause would quote the text, which can have any length.
+      throw new IllegalArgumentException(
+          "the field \"expiry_time\" must be an RFC 3339 time in the years 1970 to 9999");
+    }
   }
 
   private static void checkEncoding(ByteBuffer line) {

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -26,7 +27,7 @@ public final class JsonLineEncoder {
         new BinaryWriter((int) Row.sumSizeBytes(rows) / 3 * 4 + LINE_OVERHEAD_BYTES * rows.size());
     for (Row row : rows) {
       writeRawText(output, "{");
-      writeRow(output, row.key(), row.value());
+      writeRow(output, row.key(), row.value(), row.expiryTime());
     }
     return ByteBuffer.wrap(output.getBuffer(), 0, output.getSize());
   }
@@ -36,13 +37,14 @@ public final class JsonLineEncoder {
     BinaryWriter output = new BinaryWriter();
     for (Change change : changes) {
       writeRawText(output, "{\"version\":" + change.version() + ",");
-      writeRow(output, change.key(), change.value());
+      writeRow(output, change.key(), change.value(), change.expiryTime());
     }
     return output.toByteArray();
   }
 
   /** Writes the remaining fields of a line, and ends it. */
-  private static void writeRow(BinaryWriter output, Key key, @Nullable Value value) {
+  private static void writeRow(
+      BinaryWriter output, Key key, @Nullable Value value, @Nullable Instant expiryTime) {
     writeRawText(output, "\"namespace\":");
     writeString(output, key.getNamespace());
     writeField(output, "partition", key.getPartition());
@@ -54,6 +56,9 @@ public final class JsonLineEncoder {
       case null -> writeRawText(output, ",\"deleted\":true");
       case Value.Bytes(byte[] bytes) -> writeField(output, "value", bytes);
       case Value.Counter(long counter) -> writeRawText(output, ",\"counter\":" + counter);
+    }
+    if (expiryTime != null) {
+      writeRawText(output, ",\"expiry_time\":\"" + expiryTime + "\"");
     }
     writeRawText(output, "}\n");
   }

@@ -40,11 +40,15 @@ public interface ObjectStore extends AutoCloseable {
   byte[] readRange(String name, long offset, int length) throws IOException;
 
   /**
-   * Stores an object atomically and durably.
+   * Stores the first {@code length} bytes of {@code content} as an object, atomically and durably.
    *
    * @return false if the object exists already, in which case it is unchanged
    */
-  boolean createObject(String name, byte[] content) throws IOException;
+  boolean createObject(String name, byte[] content, int length) throws IOException;
+
+  default boolean createObject(String name, byte[] content) throws IOException {
+    return createObject(name, content, content.length);
+  }
 
   /** Has no effect if the object does not exist. */
   void deleteObject(String name) throws IOException;

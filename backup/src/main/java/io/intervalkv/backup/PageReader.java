@@ -36,9 +36,7 @@ final class PageReader {
     EnumerationPage page =
         Retries.callWithRetries(settings, () -> snapshot.readPage(cursor, PAGE_ROW_COUNT));
     List<Row> rows =
-        page.rows().stream()
-            .map(value -> new Row(value.key(), Objects.requireNonNull(value.typedValue())))
-            .toList();
+        page.rows().stream().map(value -> Objects.requireNonNull(Row.convertValue(value))).toList();
     // A page of deleted keys has no rows, but costs the node as much as a full one.
     throttle.waitForBatch(
         page.nextCursor().isPresent() && rows.isEmpty() ? PAGE_ROW_COUNT : rows.size(),

@@ -23,17 +23,24 @@ public final class Restore {
   public static TransferResult restoreBackup(
       Database database, ObjectStore store, TransferSettings settings)
       throws IOException, InterruptedException {
-    BackupReader reader = new BackupReader(store, settings);
-    try (RestoreRun run = ToolAccess.getAccess(database).createRestoreRun()) {
+    return restoreBackup(database, new BackupSource(store), settings);
+  }
+
+  /** Restores the state that {@code source} selects, instead of the latest one. */
+  public static TransferResult restoreBackup(
+      Database database, BackupSource source, TransferSettings settings)
+      throws IOException, InterruptedException {
+    try (BackupReader reader = new BackupReader(source, settings);
+        RestoreRun run = ToolAccess.getAccess(database).createRestoreRun()) {
       if (settings.machine().isCoordinator()) {
-        coordinateRestore(database, run, reader, store.getLocation(), settings);
+        coordinateRestore(database, run, reader, source.store().getLocation(), settings);
       } else {
         new RestoreShare(database, reader, settings).joinRestore(run);
       }
+      return reader.createResult();
     } catch (TransferException exception) {
       throw convertLockRefusal(exception);
     }
-    return reader.getManifest().createResult();
   }
 
   private static void coordinateRestore(
@@ -43,7 +50,7 @@ public final class Restore {
       String path,
       TransferSettings settings)
       throws IOException, InterruptedException {
-    String backupId = reader.getManifest().computeBackupId();
+    String backupId = reader.computeBackupId();
     boolean isResumeAllowed = settings.isResumeAllowed();
     boolean isOnlyMachine = settings.machine().machineCount() == 1;
     // Also before the verification, which can take long.
@@ -110,7 +117,7 @@ public final class Restore {
     reader.visitVerifiedBlocks(
         "comparison",
         MachineShare.SINGLE,
-        new long[reader.getManifest().files().size()],
+        new long[reader.getFileCount()],
         (fileIndex, block) -> {
           List<Row> rows =
               block.rows().stream().filter(row -> !row.key().isInReservedNamespace()).toList();

@@ -21,14 +21,14 @@ final class RestoreShare {
   private final Database database;
   private final BackupReader reader;
   private final TransferSettings settings;
-  private final List<FileSummary> files;
+  private final int fileCount;
   private boolean isVerified;
 
   RestoreShare(Database database, BackupReader reader, TransferSettings settings) {
     this.database = database;
     this.reader = reader;
     this.settings = settings;
-    this.files = reader.getManifest().files();
+    this.fileCount = reader.getFileCount();
   }
 
   void verifyFiles() throws IOException, InterruptedException {
@@ -42,18 +42,19 @@ final class RestoreShare {
     verifyFiles();
     if (settings.machine().machineCount() > 1) {
       writer.createPositions(
-          IntStream.range(0, files.size()).filter(settings.machine()::includesFile));
+          IntStream.range(0, fileCount).filter(settings.machine()::includesFile));
       waitForMachines(writer, "verification", (_, position) -> position.isPresent());
     }
     reader.visitVerifiedBlocks(
         "restore",
         settings.machine(),
-        writer.readPositions(files.size()),
+        writer.readPositions(fileCount),
         (fileIndex, block) -> writeBlock(writer, fileIndex, block));
   }
 
   void waitForAllFiles(BatchWriter writer) throws InterruptedException {
-    waitForMachines(writer, "rows", (file, position) -> position.orElse(0) == file.byteCount());
+    waitForMachines(
+        writer, "rows", (index, position) -> position.orElse(0) == reader.getEndOffset(index));
   }
 
   /** Writes the files of a machine that is not the coordinator, and waits for the completion. */
@@ -81,8 +82,7 @@ final class RestoreShare {
   }
 
   private RestoreRecord joinOwner(RestoreRun run) throws InterruptedException {
-    return Retries.awaitWithRetries(
-        settings, () -> run.joinWriting(reader.getManifest().computeBackupId()));
+    return Retries.awaitWithRetries(settings, () -> run.joinWriting(reader.computeBackupId()));
   }
 
   /** Returns false if the restore has a new owner, such as a resumed coordinator. */
@@ -99,13 +99,13 @@ final class RestoreShare {
   }
 
   private void waitForMachines(
-      BatchWriter writer, String subject, BiPredicate<FileSummary, OptionalLong> isFileReady)
+      BatchWriter writer, String subject, BiPredicate<Integer, OptionalLong> isFileReady)
       throws InterruptedException {
     for (List<Integer> loggedIndexes = List.of(); ; Thread.sleep(Retries.DELAY)) {
-      List<OptionalLong> positions = writer.findPositions(files.size());
+      List<OptionalLong> positions = writer.findPositions(fileCount);
       List<Integer> machineIndexes =
-          IntStream.range(0, files.size())
-              .filter(index -> !isFileReady.test(files.get(index), positions.get(index)))
+          IntStream.range(0, fileCount)
+              .filter(index -> !isFileReady.test(index, positions.get(index)))
               .mapToObj(index -> index % settings.machine().machineCount())
               .distinct()
               .sorted()
@@ -127,6 +127,6 @@ final class RestoreShare {
     writer.writeBatch(
         new Batch(fileIndex, block.offset(), block.endOffset(), block.rows()),
         List.of(),
-        transaction -> block.rows().forEach(row -> transaction.restoreRow(row.key(), row.value())));
+        transaction -> block.rows().forEach(row -> row.writeRow(transaction)));
   }
 }

@@ -2,12 +2,12 @@ package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.ReadView;
-import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.PrintableText;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
@@ -42,21 +42,29 @@ final class RowComparison {
 
   /**
    * Describes a key of {@code batch} that is absent from {@code view}, or has another value there.
+   * An expired row may be absent.
    *
    * @param allowsOtherValues whether only an absent key is a difference
    */
   static Optional<String> findDifference(ReadView view, Batch batch, boolean allowsOtherValues) {
-    Map<Key, Value> values = batch.collectValues();
-    for (VersionedValue row : view.getAllVersioned(List.copyOf(values.keySet()))) {
-      Value value = row.typedValue();
-      if (value == null || !(allowsOtherValues || value.equals(values.get(row.key())))) {
+    Map<Key, Row> expectedRows = batch.collectRows();
+    for (VersionedValue row : view.getAllVersioned(List.copyOf(expectedRows.keySet()))) {
+      Row expectedRow = Objects.requireNonNull(expectedRows.get(row.key()));
+      Row storedRow = Row.convertValue(row);
+      if (storedRow == null
+          ? !hasExpired(expectedRow, row.validThrough())
+          : !(allowsOtherValues || storedRow.equals(expectedRow))) {
         return Optional.of(
             "the key %s %s"
                 .formatted(
                     PrintableText.abbreviateKey(row.key()),
-                    value == null ? "is absent" : "has another value"));
+                    storedRow == null ? "is absent" : "has another value"));
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean hasExpired(Row row, long version) {
+    return row.expiryTime() != null && VersionTimes.convertToVersion(row.expiryTime()) <= version;
   }
 }

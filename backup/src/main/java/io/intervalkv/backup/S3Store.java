@@ -1,5 +1,6 @@
 package io.intervalkv.backup;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -149,11 +150,14 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public boolean createObject(String name, byte[] content) throws IOException {
+  public boolean createObject(String name, byte[] content, int length) throws IOException {
     try {
       client.putObject(
           request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
-          RequestBody.fromBytes(content));
+          RequestBody.fromContentProvider(
+              () -> new ByteArrayInputStream(content, 0, length),
+              length,
+              "application/octet-stream"));
       return true;
     } catch (SdkException exception) {
       // With a conflict, a concurrent request is creating the object.

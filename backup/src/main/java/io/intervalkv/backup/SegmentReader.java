@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Reads and checks the blocks of one file of a backup, across its segments. */
-final class SegmentReader {
+final class SegmentReader implements RowFile {
   private final ObjectStore store;
   private final int fileIndex;
   private final FileSummary summary;
@@ -56,17 +56,19 @@ final class SegmentReader {
         .toList();
   }
 
-  boolean hasBlock(long offset) {
-    return offset < summary.byteCount();
+  @Override
+  public long getEndOffset() {
+    return summary.byteCount();
   }
 
-  /** Describes the segment that has the byte at {@code offset}. */
-  String describeSegmentAt(long offset) {
+  @Override
+  public String describeBlockAt(long offset) {
     return describeSegment(findSegmentStart(offset));
   }
 
   /** Reads the block at {@code offset}, and visits it with the following ones of the same read. */
-  void visitBlocks(long offset, BlockFormat.BlockVisitor visitor)
+  @Override
+  public void visitBlocks(long offset, BlockFormat.BlockVisitor visitor)
       throws IOException, InterruptedException {
     long segmentStart = findSegmentStart(offset);
     long remainingBytes = Objects.requireNonNull(boundaries.higher(offset)) - offset;

@@ -1,8 +1,8 @@
 package io.intervalkv.backup;
 
 import io.intervalkv.client.EnumerationCursor;
+import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.MalformedDataException;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class ShardBackup {
   /** With its last page, a segment usually fits into one read of a {@link SegmentReader}. */
   private static final int TARGET_SEGMENT_BYTES = 7 << 20;
+
+  /** New buffers would outlive young collections, and so grow the heap to its limit. */
+  private static final ThreadLocal<BinaryWriter> SEGMENT_BUFFER =
+      ThreadLocal.withInitial(BinaryWriter::new);
 
   private final ObjectStore store;
   private final int fileIndex;
@@ -64,7 +68,8 @@ final class ShardBackup {
   boolean copySegment(PageReader reader, Progress progress)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + WorkerPool.TICK_INTERVAL.toNanos();
-    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    BinaryWriter content = SEGMENT_BUFFER.get();
+    content.clear();
     Optional<EnumerationCursor> nextCursor = Optional.ofNullable(cursor);
     long rowCount = summary.rowCount();
     long checksum = summary.checksum();
@@ -72,25 +77,26 @@ final class ShardBackup {
       PageReader.Page page = reader.readPage(nextCursor.orElseThrow());
       if (!page.rows().isEmpty()) {
         BlockFormat.EncodedBlock block = BlockFormat.encodeRows(page.rows(), checksum);
-        content.writeBytes(block.bytes());
+        content.writeRawBytes(block.bytes(), 0, block.bytes().length);
         progress.addWork(page.rows().size(), block.bytes().length);
         rowCount += page.rows().size();
         checksum = block.checksum();
       }
       nextCursor = page.nextCursor();
     } while (nextCursor.isPresent()
-        && content.size() < TARGET_SEGMENT_BYTES
+        && content.getSize() < TARGET_SEGMENT_BYTES
         && System.nanoTime() - deadlineNanos < 0);
     BlockFormat.EncodedBlock trailer =
         BlockFormat.encodeTrailer(
             new BlockFormat.Trailer(
                 snapshotToken, rowCount, nextCursor.map(Object::toString).orElse("")),
             checksum);
-    content.writeBytes(trailer.bytes());
+    content.writeRawBytes(trailer.bytes(), 0, trailer.bytes().length);
 
     String name = Manifest.formatSegmentName(fileIndex, summary.byteCount());
-    if (store.createObject(name, content.toByteArray())) {
-      summary = new FileSummary(rowCount, summary.byteCount() + content.size(), trailer.checksum());
+    if (store.createObject(name, content.getBuffer(), content.getSize())) {
+      summary =
+          new FileSummary(rowCount, summary.byteCount() + content.getSize(), trailer.checksum());
       cursor = nextCursor.orElse(null);
     } else {
       adoptSegment(

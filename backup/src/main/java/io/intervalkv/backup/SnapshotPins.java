@@ -7,7 +7,6 @@ import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.tooling.ToolAccess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -51,7 +50,7 @@ final class SnapshotPins {
   /** Each call uses a new id, because the removal after a failed call may still be in flight. */
   private static PinnedSnapshot requestPin(
       Database database, PinWriter writer, Duration pinDuration) {
-    long pinId = new SecureRandom().nextLong();
+    long pinId = ToolAccess.getAccess(database).createPinId();
     try {
       writer.writeRequestedPin(new RequestedPin(database.getClusterMap().getClusterId(), pinId));
     } catch (IOException exception) {

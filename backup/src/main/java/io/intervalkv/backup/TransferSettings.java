@@ -64,6 +64,11 @@ public record TransferSettings(
         newMachine);
   }
 
+  TransferSettings withResumeAllowed() {
+    return new TransferSettings(
+        parallelism, maxRowsPerSecond, maxMibPerSecond, true, retryTimeout, log, machine);
+  }
+
   private static void checkRate(String flag, @Nullable Double rate) {
     if (rate != null && !(rate >= 0.001)) {
       throw new IllegalArgumentException(flag + " is " + rate + ", but must be at least 0.001");

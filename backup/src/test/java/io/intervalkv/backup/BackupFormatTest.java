@@ -39,13 +39,16 @@ class BackupFormatTest {
   @Test
   void readsEachRowOnce() throws Exception {
     List<Row> readRows = Collections.synchronizedList(new ArrayList<>());
-    BackupReader reader = new BackupReader(new DirectoryStore(directory), SETTINGS);
+    BackupReader reader =
+        new BackupReader(new BackupSource(new DirectoryStore(directory)), SETTINGS);
     reader.verifyFiles(MachineShare.SINGLE);
     reader.visitVerifiedBlocks(
         "test", MachineShare.SINGLE, new long[3], (_, block) -> readRows.addAll(block.rows()));
 
     assertThat(readRows).containsExactlyInAnyOrderElementsOf(rows);
-    assertThat(BackupReader.verifyBackup(new DirectoryStore(directory), SETTINGS).rowCount())
+    assertThat(
+            BackupReader.verifyBackup(new BackupSource(new DirectoryStore(directory)), SETTINGS)
+                .rowCount())
         .isEqualTo(9);
   }
 
@@ -74,7 +77,8 @@ class BackupFormatTest {
 
   @Test
   void visitsNoBlockOfAFileThatWasReplacedAfterItsVerification() throws Exception {
-    BackupReader reader = new BackupReader(new DirectoryStore(directory), SETTINGS);
+    BackupReader reader =
+        new BackupReader(new BackupSource(new DirectoryStore(directory)), SETTINGS);
     reader.verifyFiles(MachineShare.SINGLE);
     writeFile(0, rows.subList(0, 3).reversed(), rows.subList(3, 5), rows.subList(5, 6));
 
@@ -134,7 +138,10 @@ class BackupFormatTest {
   }
 
   private void assertRefused(String expectedText) {
-    assertThatThrownBy(() -> BackupReader.verifyBackup(new DirectoryStore(directory), SETTINGS))
+    assertThatThrownBy(
+            () ->
+                BackupReader.verifyBackup(
+                    new BackupSource(new DirectoryStore(directory)), SETTINGS))
         .isInstanceOf(TransferException.class)
         .hasMessageContaining(expectedText);
   }

@@ -30,12 +30,16 @@ final class TestData {
               random.nextBoolean() ? Key.DEFAULT_NAMESPACE : "n" + generateText(random),
               generateBytes(random),
               generateBytes(random));
+      Value value =
+          random.nextInt(4) == 0
+              ? new Value.Counter(random.nextLong())
+              : new Value.Bytes(generateBytes(random));
+      boolean isExpiring = value instanceof Value.Bytes && rows.size() % 3 == 0;
       rows.add(
           new Row(
               key,
-              random.nextInt(4) == 0
-                  ? new Value.Counter(random.nextLong())
-                  : new Value.Bytes(generateBytes(random))));
+              value,
+              isExpiring ? VersionTimes.convertToTime(1 + 123_456_789L * rows.size()) : null));
     }
     return rows;
   }

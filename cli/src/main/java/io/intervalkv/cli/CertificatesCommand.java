@@ -84,7 +84,8 @@ final class CertificatesCommand {
     @Option(
         names = "--name",
         paramLabel = "NAME",
-        description = "Name of the holder in errors. Default: the last element of --directory.")
+        description =
+            "Name of the holder in grants and logs. Default: the last element of --directory.")
     @Nullable String name;
 
     @Option(

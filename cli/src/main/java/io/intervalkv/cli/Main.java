@@ -1,5 +1,8 @@
 package io.intervalkv.cli;
 
+import io.intervalkv.cli.access.GrantCommand;
+import io.intervalkv.cli.access.GrantsCommand;
+import io.intervalkv.cli.access.RevokeCommand;
 import io.intervalkv.cli.data.AddCommand;
 import io.intervalkv.cli.data.DeleteCommand;
 import io.intervalkv.cli.data.GetCommand;
@@ -47,6 +50,9 @@ public final class Main {
           NodeCommand.class,
           UpgradeCommand.class,
           CertificatesCommand.class,
+          GrantCommand.class,
+          RevokeCommand.class,
+          GrantsCommand.class,
           ServerCommand.class,
           InitCommand.class,
           ProxyCommand.class,
@@ -73,6 +79,7 @@ public final class Main {
   private static final Set<String> QUERY_NAMES =
       Set.of(
           "status",
+          "grants",
           "locate",
           "undecided",
           "outcome",

@@ -33,6 +33,7 @@ class ArchitectureTest {
 
   private static final String[] REAL_IO_PACKAGES = {
     "io.intervalkv.protocol.file..",
+    "io.intervalkv.scheduling..",
     "io.intervalkv.transport.netty..",
     "io.intervalkv.transport.tls..",
     "io.intervalkv.storage.file.local..",
@@ -104,6 +105,7 @@ class ArchitectureTest {
         Map.ofEntries(
             Map.entry("protocol", List.of()),
             Map.entry("raft", List.of()),
+            Map.entry("scheduling", List.of()),
             Map.entry("transport", List.of("protocol")),
             Map.entry("client", List.of("protocol", "transport")),
             Map.entry("certificates", List.of("protocol", "transport")),
@@ -111,9 +113,9 @@ class ArchitectureTest {
             Map.entry("testkit", List.of("protocol", "transport", "client", "server")),
             Map.entry("localcluster", List.of("protocol", "transport", "client", "certificates")),
             Map.entry("admin", List.of("protocol", "transport", "client")),
-            Map.entry("backup", List.of("protocol", "client")),
-            Map.entry("storage", List.of("protocol", "raft")),
-            Map.entry("server", List.of("protocol", "raft", "transport", "storage")));
+            Map.entry("backup", List.of("protocol", "client", "storage")),
+            Map.entry("storage", List.of("protocol", "raft", "scheduling")),
+            Map.entry("server", List.of("protocol", "raft", "scheduling", "transport", "storage")));
     for (JavaClass origin : PRODUCTION_CLASSES) {
       String module = getModule(origin);
       if (!module.equals("cli")) {

@@ -99,6 +99,8 @@ class ClientCommandsTest {
         .filteredOn(text -> !text.startsWith("{\"watermark\""))
         .containsExactly(line.formatted(deleteVersion, "\"deleted\":true"));
     runClient("changes", "other", "--cursor", cursor).assertError(ExitCode.USAGE_ERROR, "belongs");
+    assertThat(runClient("feed", "list").assertSuccess())
+        .containsPattern("namespace \"fed\": retention_seconds=86400 .* on_all_shards=true");
     runClient("feed", "delete", "fed").assertSuccess();
     runClient("changes", "fed", "--cursor", cursor, "--follow")
         .assertError(ExitCode.FAILURE, "no feed");
@@ -257,6 +259,20 @@ class ClientCommandsTest {
             program ->
                 DynamicTest.dynamicTest(
                     program.className(), () -> program.verifyOutput(cluster.getConnectString())));
+  }
+
+  @Test
+  void putsARowThatExpires() throws Exception {
+    runClient("put", "hold", "1", "--ttl=0").assertError(ExitCode.USAGE_ERROR, "--ttl");
+    runClient("put", "hold", "1", "--ttl=1", "--counter")
+        .assertError(ExitCode.USAGE_ERROR, "cannot expire");
+    runClient("put", "hold", "1", "--ttl=3600").assertSuccess();
+    assertThat(runClient("get", "hold", "--json").assertSuccess()).contains("\"expiry_time\":\"2");
+    runClient("put", "hold", "2", "--ttl=0.1").assertSuccess();
+
+    Conditions.waitUntil(
+        Duration.ofMinutes(1),
+        () -> database.runTransaction(transaction -> transaction.get(Key.of("hold"))).isEmpty());
   }
 
   @Test

@@ -44,7 +44,9 @@ class MonitoringTest {
   void exportsEveryMetricOfTheRulesAndTheManual() throws IOException {
     String text =
         Files.readString(Commands.PROJECT_ROOT.resolve("packaging/prometheus/alerts.yml"));
-    Set<String> names = findMatches("intervalkv_\\w+", text);
+    // ContinuousBackupCommandTest checks the metrics of a backup, and test_monitoring.py those of
+    // relays.
+    Set<String> names = findMatches("intervalkv_(?!backup_|relay_)\\w+", text);
     Set<String> documentedNames =
         findMatches(
             "intervalkv_\\w+",

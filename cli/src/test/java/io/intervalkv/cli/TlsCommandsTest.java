@@ -3,7 +3,6 @@ package io.intervalkv.cli;
 import static io.intervalkv.cli.Commands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
@@ -232,9 +231,7 @@ class TlsCommandsTest {
   }
 
   @Test
-  void servesTheNodeExampleThroughAGateway() throws Exception {
-    Path directory = Commands.PROJECT_ROOT.resolve("examples/node");
-    assumeTrue(Files.exists(directory.resolve("node_modules")), "run 'npm ci' in " + directory);
+  void refusesACallerOfTheGatewayWithoutACertificate() throws Exception {
     int port = LoopbackPorts.findFreeRange(1);
     Process gateway =
         Commands.createCommand(
@@ -247,12 +244,6 @@ class TlsCommandsTest {
             .start();
     try {
       assertThat(gateway.inputReader().readLine()).endsWith(":" + port);
-      ProcessBuilder example =
-          new ProcessBuilder(
-                  "node", "main.js", createFlag("tls-directory", "client"), "localhost:" + port)
-              .directory(directory.toFile());
-      assertThat(Commands.runProcess(example).assertSuccess())
-          .isEqualTo("A: true\nB: false\nC: true\n");
       assertRefusalWithoutCertificate(port);
     } finally {
       gateway.destroyForcibly().waitFor();

@@ -1,5 +1,7 @@
 package io.intervalkv.client;
 
+import io.intervalkv.protocol.access.AccessLevel;
+import io.intervalkv.protocol.access.AccessList;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import java.time.Duration;
@@ -42,6 +44,21 @@ public interface Administration {
    * never return.
    */
   void confirmDiskAcceptingDataLoss(int nodeId);
+
+  /**
+   * Sets what the certificates with {@code name} may do in a namespace. The first grant ends all
+   * their other access. It needs TLS and the role administrator.
+   *
+   * @param namespace may be {@link AccessList#ALL_NAMESPACES}
+   * @param level {@code NONE} removes the grant
+   * @return the map after the change, which each node enforces as soon as it has it
+   * @throws DatabaseException if the cluster refuses the change
+   * @throws DatabaseUnavailableException after a timeout; the change may have been made
+   */
+  ClusterMap setGrant(String name, String namespace, AccessLevel level);
+
+  /** Like {@link #setGrant}, but refuses or readmits every certificate with {@code name}. */
+  ClusterMap setRevoked(String name, boolean isRevoked);
 
   /**
    * Lists the transactions that have held keys for at least {@code minAge}. Unlike {@link

@@ -2,6 +2,7 @@ package io.intervalkv.client;
 
 import io.intervalkv.protocol.FeedNamespaces;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,6 +34,11 @@ public interface ChangeFeeds {
   void deleteFeed(String namespace);
 
   CompletableFuture<Void> deleteFeedAsync(String namespace);
+
+  /** Returns the feeds by their namespace. Needs the administrator role. */
+  List<FeedDetails> listFeeds();
+
+  CompletableFuture<List<FeedDetails>> listFeedsAsync();
 
   /**
    * Returns a cursor at the oldest version above which the feed has all changes.

@@ -191,7 +191,7 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
   private static void removeUnlinkedEndpoints(
       List<Integer> endpoints, Map<Integer, NodeDetails> detailsByNodeId) {
     while (true) {
-      int maxCount = 0;
+      int maxScore = 0;
       int maxIndex = -1;
       for (int index = 0; index < endpoints.size(); index++) {
         int endpoint = endpoints.get(index);
@@ -202,8 +202,10 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
             brokenLinkCount++;
           }
         }
-        if (brokenLinkCount > 0 && brokenLinkCount >= maxCount) {
-          maxCount = brokenLinkCount;
+        // Of the two ends of a link, the one that stalls is the cause.
+        int score = 2 * brokenLinkCount + (isStalling(endpoint, detailsByNodeId) ? 1 : 0);
+        if (brokenLinkCount > 0 && score >= maxScore) {
+          maxScore = score;
           maxIndex = index;
         }
       }
@@ -212,6 +214,13 @@ public record ClusterStatus(ClusterMap map, List<NodeReport> nodes, List<PinDeta
       }
       endpoints.remove(/* index */ maxIndex);
     }
+  }
+
+  private static boolean isStalling(int endpoint, Map<Integer, NodeDetails> detailsByNodeId) {
+    return Objects.requireNonNull(detailsByNodeId.get(Endpoints.getNodeId(endpoint)))
+        .loops()
+        .stream()
+        .anyMatch(loop -> loop.threadDelayMicros() > LoopDetails.SLOW_DELAY_MICROS);
   }
 
   /** Returns whether the loop of {@code observer} gets no answer from the node of {@code peer}. */

@@ -26,15 +26,18 @@ public record FeedCursor(
   /**
    * The progress in the records of the shard that owns {@code hashRange}.
    *
+   * @param checksum identifies the records before {@code sequence}
    * @param watermark the records from {@code sequence} on have no change at or below this version
    */
-  public record Position(HashRange hashRange, long feedId, long sequence, long watermark)
+  public record Position(
+      HashRange hashRange, long feedId, long sequence, int checksum, long watermark)
       implements Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       hashRange.encode(writer);
       writer.writeVarLong(feedId);
       writer.writeVarLong(sequence);
+      writer.writeInt(checksum);
       writer.writeVarLong(watermark);
     }
 
@@ -43,6 +46,7 @@ public record FeedCursor(
           HashRange.decode(reader),
           reader.readVarLong(),
           reader.readVarLong(),
+          reader.readInt(),
           reader.readVarLong());
     }
   }
@@ -118,7 +122,7 @@ public record FeedCursor(
     }
   }
 
-  /** Returns URL-safe Base64, with about 35 characters per shard. */
+  /** Returns URL-safe Base64, with about 40 characters per shard. */
   @Override
   public String toString() {
     BinaryWriter writer = new BinaryWriter();

@@ -1,17 +1,13 @@
 package io.intervalkv.client;
 
-import io.intervalkv.protocol.CrcSuffix;
 import io.intervalkv.protocol.Digests;
+import io.intervalkv.protocol.IdempotencyRowKeys;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
-import java.util.Arrays;
 
 /** Names one request, so that repeating it from any process applies it only once. */
 public final class IdempotencyKey {
   public static final int MAX_SCOPE_BYTES = 64;
-
-  /** With the 32 bits of the hash position, two keys collide with a probability of 2^-96. */
-  private static final int NAME_DIGEST_BYTES = 8;
 
   private final Key namedKey;
   private final Key rowKey;
@@ -38,13 +34,7 @@ public final class IdempotencyKey {
         "size in bytes of the scope of an idempotency key",
         namedKey.getSort().length,
         MAX_SCOPE_BYTES);
-    // The suffix gives the row the hash position of the name, so that one shard has the rows of
-    // all releases. The encoding of a key delimits its parts.
-    byte[] partition =
-        CrcSuffix.appendSuffix(
-            Arrays.copyOf(Digests.computeDigest(namedKey.encodeToBytes()), NAME_DIGEST_BYTES),
-            CrcSuffix.computeChecksum(namedKey.getPartition()));
-    this.rowKey = Key.of(Key.IDEMPOTENCY_NAMESPACE, partition, new byte[0]);
+    this.rowKey = IdempotencyRowKeys.createRowKey(namedKey);
     this.fingerprint = Digests.computeDigest(request);
     this.ownsUnscopedName = false;
   }

@@ -1,9 +1,13 @@
 package io.intervalkv.client;
 
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /** Carries session order between processes: the highest version that a session has observed. */
 public record SessionToken(long clusterId, long version) {
+  private static final Pattern TEXT_PATTERN =
+      Pattern.compile("\\p{XDigit}{16}-\\p{XDigit}{16}(-f\\p{XDigit}{16})?");
+
   public SessionToken {
     if (version < 0) {
       throw new IllegalArgumentException("session token has the negative version " + version);
@@ -12,7 +16,7 @@ public record SessionToken(long clusterId, long version) {
 
   /** Parses the result of {@link #toString}, or a token of a gateway, which may have a suffix. */
   public static SessionToken parse(String text) {
-    if (!text.matches("\\p{XDigit}{16}-\\p{XDigit}{16}(-f\\p{XDigit}{16})?")) {
+    if (!TEXT_PATTERN.matcher(text).matches()) {
       throw new IllegalArgumentException(
           "session token \""
               + text
@@ -25,6 +29,6 @@ public record SessionToken(long clusterId, long version) {
 
   @Override
   public String toString() {
-    return "%016x-%016x".formatted(clusterId, version);
+    return HexFormat.of().toHexDigits(clusterId) + "-" + HexFormat.of().toHexDigits(version);
   }
 }

@@ -2,6 +2,8 @@ package io.intervalkv.client;
 
 import io.intervalkv.client.internal.future.ClientFuture;
 import io.intervalkv.protocol.Key;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +69,21 @@ public interface Transaction extends ReadView {
 
   /** Buffers a copy of {@code value}. Never blocks. */
   void put(Key key, byte[] value);
+
+  /**
+   * Like {@link #put(Key, byte[])}, and the cluster deletes the row {@code ttl} after the commit:
+   * never earlier, and usually within 2 s. Reads return it until then. Any later write of the key
+   * replaces the TTL too.
+   *
+   * @throws IllegalArgumentException unless {@code ttl} is above 0 and at most 36,500 days
+   */
+  void put(Key key, byte[] value, Duration ttl);
+
+  /**
+   * Like {@link #put(Key, byte[], Duration)} with a cluster time, which may have passed. A row
+   * keeps its expiry if this gets its {@link VersionedValue#expiryTime}.
+   */
+  void putUntil(Key key, byte[] value, Instant expiryTime);
 
   /** Buffers the creation or replacement of a counter. Never blocks. */
   void putCounter(Key key, long value);

@@ -1,6 +1,7 @@
 package io.intervalkv.client;
 
 import io.intervalkv.protocol.Key;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param typedValue null if the key is absent
  * @param writeVersion the commit version of the latest put, add or delete; 0 if no record of one
  *     exists; {@link #UNCOMMITTED}, like the other versions, for the transaction's own write
+ * @param expiryTime the row is not deleted before this cluster time. Null if it does not expire,
+ *     and for the transaction's own write.
  */
 public record VersionedValue(
-    Key key, @Nullable Value typedValue, long writeVersion, long validFrom, long validThrough) {
+    Key key,
+    @Nullable Value typedValue,
+    long writeVersion,
+    long validFrom,
+    long validThrough,
+    @Nullable Instant expiryTime) {
   public static final long UNCOMMITTED = -1;
+
+  /** Creates the state of a key that does not expire. */
+  public VersionedValue(
+      Key key, @Nullable Value typedValue, long writeVersion, long validFrom, long validThrough) {
+    this(key, typedValue, writeVersion, validFrom, validThrough, null);
+  }
 
   /**
    * Returns the byte string, or an empty optional if the key is absent.

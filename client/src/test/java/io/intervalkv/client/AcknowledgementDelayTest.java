@@ -18,7 +18,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 class AcknowledgementDelayTest extends ScriptedSessionFixture {
   private static final long HOUR_MICROS = 3_600_000_000L;
   private static final long MAX_LEAD_MILLIS =
-      (Limits.MAX_TIME_UNCERTAINTY_MICROS + Limits.MAX_VERSION_LEAD_MICROS) / 1000;
+      (Limits.MAX_TIME_UNCERTAINTY_MICROS
+              + Limits.MAX_VERSION_LEAD_MICROS
+              + Limits.MAX_CLOCK_JUMP_MICROS)
+          / 1000;
 
   enum CallKind {
     COMMIT,
@@ -54,7 +57,7 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
 
   @ParameterizedTest
   @EnumSource
-  void waitsOnlyOnceAndBrieflyForVersionsFarInTheFuture(CallKind kind) {
+  void waitsOnlyOnceAndAtMostTheMaxLeadForVersionsFarInTheFuture(CallKind kind) {
     CompletableFuture<?> result = answerCall(kind, HOUR_MICROS);
     long maxDelayMillis = MAX_LEAD_MILLIS * 8 / 7 + 2;
     loop.advanceMillis(maxDelayMillis);
@@ -75,6 +78,34 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void acknowledgesNothingIfTheTimeoutExpiresDuringTheDelay(CallKind kind) {
+    Database session =
+        getResult(
+            Database.connectOnLoop(
+                loop,
+                cluster,
+                cluster.getSeeds(),
+                DatabaseOptions.DEFAULT.withTimeout(Duration.ofSeconds(1))));
+    CompletableFuture<?> result = answerCall(session, kind, 3_000_000);
+    loop.advanceMillis(990);
+    assertThat(result).isNotDone();
+    loop.advanceMillis(20);
+    String message = "before the cluster time passed the version";
+    if (kind == CallKind.COMMIT) {
+      assertThat(getResult(result))
+          .isInstanceOfSatisfying(
+              CommitResult.Unknown.class,
+              unknown -> assertThat(unknown.detail()).contains(message));
+    } else {
+      assertThat(result)
+          .failsWithin(Duration.ZERO)
+          .withThrowableThat()
+          .withMessageContaining(message);
+    }
+  }
+
   @Test
   void waitsAgainAfterWrongClockIsCorrected() {
     cluster.clockOffsetMicrosByNodeId.put(1, HOUR_MICROS);
@@ -86,6 +117,10 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
 
   /** Returns on arrival of the reply, whose version is {@code leadMicros} above its time. */
   private CompletableFuture<?> answerCall(CallKind kind, long leadMicros) {
+    return answerCall(database, kind, leadMicros);
+  }
+
+  private CompletableFuture<?> answerCall(Database session, CallKind kind, long leadMicros) {
     cluster.script =
         call -> {
           if (call.getRequest().hasReply()) {
@@ -95,13 +130,13 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
             call.sendReply(createReply(kind, nodeMicros + leadMicros));
           }
         };
-    CompletableFuture<?> result = startCall(kind);
+    CompletableFuture<?> result = startCall(session, kind);
     loop.advanceMillis(1);
     return result;
   }
 
-  private CompletableFuture<?> startCall(CallKind kind) {
-    Transaction transaction = database.beginTransaction();
+  private CompletableFuture<?> startCall(Database session, CallKind kind) {
+    Transaction transaction = session.beginTransaction();
     return switch (kind) {
       case COMMIT -> {
         transaction.put(KEY_1, VALUE);
@@ -110,13 +145,13 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
       case READ -> transaction.getAsync(KEY_1);
       case SCAN -> transaction.scanAsync(ScanQuery.of(KEY_1));
       case SNAPSHOT_READ ->
-          database
+          session
               .beginSnapshotTransaction(TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ)
               .getAsync(KEY_1);
       case OUTCOME_QUERY ->
-          database.getOutcomeAsync(
+          session.getOutcomeAsync(
               new TransactionId(cluster.map.getClusterId(), new AttemptId(1, 2, 3)));
-      case PIN_CREATION -> database.pinSnapshotAsync(Duration.ofMinutes(1));
+      case PIN_CREATION -> session.pinSnapshotAsync(Duration.ofMinutes(1));
     };
   }
 

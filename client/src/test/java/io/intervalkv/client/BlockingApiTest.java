@@ -602,6 +602,7 @@ class BlockingApiTest {
                   0,
                   0,
                   0,
+                  0,
                   false,
                   createReply(frame.request())));
         }

@@ -112,6 +112,28 @@ class IntentTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void queuesARetryForTheKeyOfItsConflictWithoutOtherIntents() {
+    var result =
+        database.runTransactionAsync(
+            attempt ->
+                attempt
+                    .getAllAsync(List.of(KEY_1, KEY_2))
+                    .thenRun(() -> List.of(KEY_1, KEY_2).forEach(key -> attempt.put(key, VALUE))));
+    answerRead(1, createRead(1, 9));
+    answerRead(2, createRead(1, 9));
+    answerState(Prepare.class, 1, CONFLICT);
+    loop.advanceMillis(2);
+
+    Call queued = takeCall(Read.class, 1);
+    assertThat(getClaim((Read) queued.getRequest()).readMode())
+        .isEqualTo(IntentClaim.ReadMode.NEVER);
+    assertThat(cluster.getCalls(Read.class)).isEmpty();
+    queued.sendReply(new Reply.ReadReply(List.of()));
+    assertThat(answerRead(2, createRead(1, 19)).claimedKeyCount()).isEqualTo(1);
+    assertThat(result).isNotDone();
+  }
+
+  @Test
   void readsAllKeysAgainAfterGrantWithoutValues() {
     var values = transaction.getAllForUpdateAsync(List.of(KEY_1), List.of(KEY_2));
     answerRead(2, createRead(1, 9));

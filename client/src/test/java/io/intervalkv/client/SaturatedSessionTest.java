@@ -167,12 +167,17 @@ class SaturatedSessionTest extends ScriptedSessionFixture {
         .isEqualTo(startedBodyCount);
   }
 
+  /** Overloads the session for 2.4 s, and leaves its queue full. */
   private void startShedding() {
+    List<Boolean> hasRefusalByStep = new ArrayList<>();
     for (int step = 0; step < 12; step++) {
       loop.advanceClocks(Duration.ofMillis(200));
-      submitTransactions(1100, 10_000);
+      hasRefusalByStep.add(submitTransactions(1100, 10_000).get(1099).isCompletedExceptionally());
       runUntilBodyCount(startedBodyCount + 1);
     }
+    assertThat(hasRefusalByStep).isSorted().endsWith(true);
+    // The last slice has started some calls, and has dropped the overdue ones.
+    submitTransactions(1100, 10_000);
   }
 
   private void runUntilBodyCount(int count) {

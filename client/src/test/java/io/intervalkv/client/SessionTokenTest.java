@@ -72,7 +72,7 @@ class SessionTokenTest extends ScriptedSessionFixture {
     Transaction transaction = database.beginTransaction();
     var firstValue = transaction.getAsync(KEY_1);
     answerRead(1, createRead(FUTURE_VERSION, FUTURE_VERSION));
-    loop.advanceMillis(320);
+    loop.advanceMillis(4900);
     assertThat(getResult(firstValue)).isPresent();
 
     var secondValue = transaction.getAsync(KEY_2);

@@ -58,12 +58,13 @@ class SnapshotTransactionTest extends ScriptedSessionFixture {
   void asksAllShardsIfTheVersionOfItsFirstScanIsInDoubt() {
     SnapshotTransaction snapshot = database.beginSnapshotTransaction();
     var page = snapshot.scanAsync(ScanQuery.of(KEY_1));
-    takeCall(Request.Scan.class, 1).sendReply(new Reply.ScanReply(List.of(), null, 1, 20, true));
+    takeCall(Request.Scan.class, 1)
+        .sendReply(new Reply.ScanReply(List.of(), null, 1, 20, true, false));
     answerVersionQuery(1, 20);
     answerVersionQuery(2, 90);
     Call repetition = takeCall(Request.Scan.class, 1);
     assertThat(((Request.Scan) repetition.getRequest()).sessionVersion()).isEqualTo(90);
-    repetition.sendReply(new Reply.ScanReply(List.of(), null, 1, 90, true));
+    repetition.sendReply(new Reply.ScanReply(List.of(), null, 1, 90, true, false));
     getResult(page);
     assertThat(snapshot.getVersion()).hasValue(90);
   }

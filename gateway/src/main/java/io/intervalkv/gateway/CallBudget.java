@@ -1,13 +1,10 @@
 package io.intervalkv.gateway;
 
-import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
-import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.intervalkv.gateway.v1.Error.Code;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the calls in progress and the bytes that they retain. It is a stream tracer, because only
  * a tracer sees the bytes of a message that is still arriving.
- *
- * <p>Up to {@code maxCallCount} calls that an {@link OutageTracker} has marked as stalled do not
- * count toward that limit, and neither do the calls that the limit has refused.
  */
 final class CallBudget extends ServerStreamTracer.Factory {
   /** Charged for each request and row besides its bytes, for the objects that represent it. */
@@ -32,39 +26,23 @@ final class CallBudget extends ServerStreamTracer.Factory {
    */
   private static final int FREE_REFUSED_BYTES = 16 << 10;
 
-  /** The limit of HTTP/2 streams. Thousands of open calls would halve the goodput. */
-  static final int MAX_CONNECTION_CALL_COUNT = 512;
-
-  private static final Attributes.Key<AtomicInteger> STALLED_COUNT_KEY =
-      Attributes.Key.create("intervalkv-stalled-count");
+  /** What HTTP/2 recommends, and what callers assume until they have the settings. */
+  private static final int MIN_CONNECTION_CALL_COUNT = 100;
 
   private static final Context.Key<Account> ACCOUNT_KEY = Context.key("intervalkv-account");
 
   private final int maxCallCount;
   private final long maxBufferedBytes;
   private final long maxRefusedBytes;
-  private final RefusalPacer refusalPacer;
   private final AtomicLong refusedBytes = new AtomicLong();
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicInteger admittedCount = new AtomicInteger();
-  private final AtomicInteger stalledCount = new AtomicInteger();
   private final AtomicLong bufferedBytes = new AtomicLong();
 
   CallBudget(GatewaySettings settings) {
     this.maxCallCount = settings.maxCallCount();
     this.maxBufferedBytes = settings.maxBufferedBytes();
     this.maxRefusedBytes = Math.max(GatewaySettings.MAX_MESSAGE_BYTES, maxBufferedBytes / 2);
-    this.refusalPacer = new RefusalPacer(settings.loopCount(), System.nanoTime());
-  }
-
-  /** Returns a filter that gives each connection its own count of stalled calls. */
-  static ServerTransportFilter createConnectionFilter() {
-    return new ServerTransportFilter() {
-      @Override
-      public Attributes transportReady(Attributes attributes) {
-        return attributes.toBuilder().set(STALLED_COUNT_KEY, new AtomicInteger()).build();
-      }
-    };
   }
 
   /** Returns the account of the call whose handler runs on this thread. */
@@ -72,17 +50,28 @@ final class CallBudget extends ServerStreamTracer.Factory {
     return Objects.requireNonNull(ACCOUNT_KEY.get());
   }
 
+  /**
+   * Returns the limit of HTTP/2 streams, above which the calls of a connection wait in their
+   * caller. It exceeds the bound of {@link #hasOutageCapacity}, so an outage cannot fill a
+   * connection. A low limit would hide a growing backlog from the sessions, which then could not
+   * shed it.
+   */
+  int getMaxConnectionCallCount() {
+    return Math.max(MIN_CONNECTION_CALL_COUNT, maxCallCount - maxCallCount / 4);
+  }
+
   int getCallCount() {
     return callCount.get();
   }
 
-  int getStalledCount() {
-    return stalledCount.get();
+  /** Returns whether a call may wait for an unavailable shard. The other half is for the rest. */
+  boolean hasOutageCapacity() {
+    return admittedCount.get() <= maxCallCount / 2 && bufferedBytes.get() <= maxBufferedBytes / 2;
   }
 
   private boolean tryAdmitCall() {
-    long maxCount = (long) maxCallCount + Math.min(stalledCount.get(), maxCallCount);
-    return admittedCount.getAndUpdate(count -> count < maxCount ? count + 1 : count) < maxCount;
+    return admittedCount.getAndUpdate(count -> count < maxCallCount ? count + 1 : count)
+        < maxCallCount;
   }
 
   long getBufferedBytes() {
@@ -97,9 +86,6 @@ final class CallBudget extends ServerStreamTracer.Factory {
   /** The share of one call. It is released when the stream and all retainers have finished. */
   final class Account extends ServerStreamTracer {
     private final boolean isCounted = tryAdmitCall();
-    private boolean isStalled;
-    private AtomicInteger connectionStalledCount = new AtomicInteger();
-    private Runnable releaseHandler = () -> {};
     private Context.@Nullable CancellableContext streamContext;
     private long chargedBytes;
     private long messageBytes;
@@ -135,49 +121,13 @@ final class CallBudget extends ServerStreamTracer.Factory {
       oversizeHandler = handler;
     }
 
-    /** Runs {@code handler} on any thread when the share is released, or now if it has been. */
-    synchronized void setReleaseHandler(Runnable handler) {
-      releaseHandler = handler;
-      if (referenceCount == 0) {
-        handler.run();
-      }
-    }
-
-    /** Returns whether the call may begin to wait for an unavailable shard, and then marks it. */
-    synchronized boolean tryStall() {
-      boolean isAllowed =
-          (isStalled
-                  || (stalledCount.get() < maxCallCount
-                      && connectionStalledCount.get() < MAX_CONNECTION_CALL_COUNT / 2))
-              && bufferedBytes.get() <= maxBufferedBytes / 2;
-      if (isAllowed) {
-        setStalled(true);
-      }
-      return isAllowed;
-    }
-
-    synchronized void setStalled(boolean isNowStalled) {
-      if (isStalled != (isNowStalled && referenceCount > 0)) {
-        isStalled = !isStalled;
-        stalledCount.addAndGet(isStalled ? 1 : -1);
-        connectionStalledCount.addAndGet(isStalled ? 1 : -1);
-      }
+    synchronized boolean isRefused() {
+      return refusal != null;
     }
 
     /** Returns whether the call is refused for overload, but may receive its first request. */
     synchronized boolean canAwaitRequest() {
       return refusal != null && refusal.getCode() == Code.OVERLOADED && !isReceptionRefused;
-    }
-
-    /**
-     * Returns how long the refusal of this call waits. That is zero unless it exceeds the limit of
-     * calls, and also if the open refused calls could take more memory than all admitted ones.
-     */
-    Duration reserveRefusalDelay(Duration timeout) {
-      long refusedCount = (long) callCount.get() - admittedCount.get();
-      return isCounted || refusedCount * FREE_REFUSED_BYTES > maxBufferedBytes
-          ? Duration.ZERO
-          : refusalPacer.reserveDelay(timeout, System.nanoTime());
     }
 
     /** Throws if the call has exceeded a limit, or has ended. */
@@ -246,17 +196,8 @@ final class CallBudget extends ServerStreamTracer.Factory {
         refusedBytes.addAndGet(-chargedRefusedBytes);
         chargedRefusedBytes = 0;
         admittedCount.addAndGet(isCounted ? -1 : 0);
-        setStalled(false);
-        releaseHandler.run();
         callCount.decrementAndGet();
       }
-    }
-
-    @Override
-    public synchronized void serverCallStarted(ServerCallInfo<?, ?> callInfo) {
-      connectionStalledCount =
-          Objects.requireNonNullElse(
-              callInfo.getAttributes().get(STALLED_COUNT_KEY), connectionStalledCount);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.intervalkv.gateway;
 
 import io.grpc.Attributes;
+import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
@@ -39,6 +41,9 @@ final class CallerAuthenticator extends ServerTransportFilter implements ServerI
 
   private static final Attributes.Key<StatusOr<TlsIdentity>> CALLER_KEY =
       Attributes.Key.create("intervalkv-caller");
+
+  /** The name in the caller's certificate. It has no value on a plaintext listener. */
+  static final Context.Key<String> CALLER_NAME_KEY = Context.key("intervalkv-caller-name");
 
   private final TlsDirectory tls;
 
@@ -91,7 +96,9 @@ final class CallerAuthenticator extends ServerTransportFilter implements ServerI
       return new ServerCall.Listener<>() {};
     }
     CallBudget.Account account = CallBudget.getCurrentAccount();
-    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+    Context context = Context.current().withValue(CALLER_NAME_KEY, caller.getValue().principal());
+    return new SimpleForwardingServerCallListener<>(
+        Contexts.interceptCall(context, call, headers, next)) {
       @Override
       public void onMessage(Q request) {
         Status requestStatus = checkAccess(caller.getValue());

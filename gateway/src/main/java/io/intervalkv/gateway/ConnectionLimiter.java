@@ -17,11 +17,13 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.SocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -47,11 +49,16 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter
   private final Set<SocketAddress> excessCallers = ConcurrentHashMap.newKeySet();
   private final Semaphore permits;
   private final String refusal;
+  private final Consumer<Channel> connectionListener;
 
   /** gRPC accepts a channel factory only together with threads. */
   private final EventLoopGroup threads;
 
-  ConnectionLimiter(int maxCount, int threadCount) {
+  /**
+   * @param connectionListener gets each connection within the limit
+   */
+  ConnectionLimiter(int maxCount, int threadCount, Consumer<Channel> connectionListener) {
+    this.connectionListener = connectionListener;
     threads =
         new MultiThreadIoEventLoopGroup(
             threadCount,
@@ -79,6 +86,16 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter
         .intercept(this);
   }
 
+  /** Must be called on one of gRPC's threads. */
+  EventExecutor getCurrentThread() {
+    for (EventExecutor thread : threads) {
+      if (thread.inEventLoop()) {
+        return thread;
+      }
+    }
+    throw new IllegalStateException(Thread.currentThread() + " is no thread of gRPC");
+  }
+
   private ServerChannel createListener() {
     ServerChannel listener = Sockets.createServerChannel();
     listener.pipeline().addFirst(this);
@@ -90,6 +107,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter
     Channel channel = (Channel) message;
     if (permits.tryAcquire()) {
       channel.closeFuture().addListener(_ -> permits.release());
+      connectionListener.accept(channel);
       context.fireChannelRead(channel);
       return;
     }

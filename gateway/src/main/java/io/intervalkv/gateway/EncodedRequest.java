@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.grpc.MethodDescriptor;
+import io.intervalkv.gateway.health.HealthCheckRequest;
 import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.gateway.v1.GetOutcomeRequest;
 import io.intervalkv.gateway.v1.Read;
@@ -115,6 +116,10 @@ record EncodedRequest(ByteString bytes) {
 
   GetOutcomeRequest parseOutcomeQuery() {
     return parseMessage(GetOutcomeRequest.parser(), Schema.FLAT).message();
+  }
+
+  HealthCheckRequest parseHealthQuery() {
+    return parseMessage(HealthCheckRequest.parser(), Schema.FLAT).message();
   }
 
   ReadChangesRequest parseChangesQuery() {

@@ -2,7 +2,11 @@ package io.intervalkv.gateway;
 
 import io.grpc.Status;
 
-/** The events of one call. All of them run on the loop of the call's session. */
+/**
+ * The events of one call. All of them run on the loop of the call's session. A call that is refused
+ * when it opens stays on gRPC's thread instead, and must use only the thread-safe methods of the
+ * session.
+ */
 interface GatewayCall {
   void start();
 

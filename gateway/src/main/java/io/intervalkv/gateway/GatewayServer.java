@@ -3,10 +3,12 @@ package io.intervalkv.gateway;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Server;
+import io.grpc.ServerInterceptors;
 import io.grpc.netty.NettyServerBuilder;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.transport.netty.ServiceProbe;
 import io.intervalkv.transport.tls.ListenerPolicy;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,14 +29,25 @@ public final class GatewayServer implements AutoCloseable {
   private static final Duration DRAIN_TIMEOUT = Requests.DEFAULT_TIMEOUT.plusSeconds(1);
 
   private final CallBudget budget;
+  private final StreamLimiter streamLimiter;
   private final ConnectionLimiter connectionLimiter;
   private final List<SessionLoop> sessions = new ArrayList<>();
+  private final List<CallerSessions> callerSessions = new ArrayList<>();
   private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
+  private final ResponseCounters responseCounters = new ResponseCounters();
   private @Nullable Server server;
+  private volatile @Nullable ServiceProbe probe;
+
+  /** The present load, and the totals of the responses. */
+  public record Load(int callCount, long bufferedBytes, Map<String, Long> responseCounts) {}
 
   private GatewayServer(GatewaySettings settings, int maxConnectionCount) {
-    this.connectionLimiter = new ConnectionLimiter(maxConnectionCount, settings.loopCount());
     this.budget = new CallBudget(settings);
+    this.streamLimiter =
+        new StreamLimiter(budget.getMaxConnectionCallCount(), settings.loopCount());
+    this.connectionLimiter =
+        new ConnectionLimiter(
+            maxConnectionCount, settings.loopCount(), streamLimiter::addConnection);
   }
 
   /**
@@ -87,10 +101,17 @@ public final class GatewayServer implements AutoCloseable {
               "gateway-loop-" + index,
               cluster,
               tls,
+              budget,
               failure -> termination.complete(Optional.of(failure))));
+      callerSessions.add(new CallerSessions(sessions.getLast(), cluster, budget));
       // All sessions must use the cluster of the first.
       cluster = cluster.withClusterId(sessions.getFirst().getClusterId());
     }
+    probe =
+        new ServiceProbe(
+            sessions.stream().map(SessionLoop::loop).toList(),
+            cluster.seeds(),
+            sessions.getFirst().database()::getClusterMap);
   }
 
   private void startListener(InetSocketAddress address, @Nullable CallerAuthenticator authenticator)
@@ -101,9 +122,12 @@ public final class GatewayServer implements AutoCloseable {
     if (authenticator != null) {
       authenticator.secureListener(builder);
     }
+    GatewayService service =
+        new GatewayService(sessions, callerSessions, connectionLimiter::getCurrentThread);
     server =
         builder
-            .addService(new GatewayService(sessions))
+            .addService(ServerInterceptors.intercept(service, responseCounters, streamLimiter))
+            .addService(service.bindHealthService(getProbe()))
             .directExecutor()
             .addStreamTracerFactory(budget)
             // The budget enforces the limit. gRPC would send its trailers concurrently with a
@@ -113,9 +137,7 @@ public final class GatewayServer implements AutoCloseable {
             .decompressorRegistry(
                 DecompressorRegistry.emptyInstance()
                     .with(Codec.Identity.NONE, /* advertised= */ false))
-            // The excess then waits in its caller. A refusal would cost half as much as a commit.
-            .maxConcurrentCallsPerConnection(CallBudget.MAX_CONNECTION_CALL_COUNT)
-            .addTransportFilter(CallBudget.createConnectionFilter())
+            .maxConcurrentCallsPerConnection(budget.getMaxConnectionCallCount())
             .keepAliveTime(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
             .keepAliveTimeout(KEEPALIVE_INTERVAL.toSeconds(), TimeUnit.SECONDS)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
@@ -126,6 +148,14 @@ public final class GatewayServer implements AutoCloseable {
 
   public int getPort() {
     return Objects.requireNonNull(server).getPort();
+  }
+
+  public ServiceProbe getProbe() {
+    return Objects.requireNonNull(probe);
+  }
+
+  public Load getLoad() {
+    return new Load(budget.getCallCount(), budget.getBufferedBytes(), responseCounters.getCounts());
   }
 
   CallBudget getBudget() {
@@ -145,6 +175,7 @@ public final class GatewayServer implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (server != null) {
+      getProbe().markStopping();
       try {
         if (!termination.isDone()) {
           server.shutdown().awaitTermination(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
@@ -156,7 +187,10 @@ public final class GatewayServer implements AutoCloseable {
       }
     }
     // A session may still be writing a response, which needs the threads of the sockets.
-    sessions.forEach(SessionLoop::close);
+    for (int index = 0; index < sessions.size(); index++) {
+      sessions.get(index).loop().execute(callerSessions.get(index)::closeSessions);
+      sessions.get(index).close();
+    }
     connectionLimiter.close();
     termination.complete(Optional.empty());
   }

@@ -8,16 +8,25 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
+import io.intervalkv.gateway.health.HealthGrpc;
 import io.intervalkv.gateway.v1.GatewayGrpc;
-import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.transport.netty.ServiceProbe;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
-/** Passes each call from gRPC's threads to the loop of one session. */
+/** Passes each call from gRPC's threads to the loop of one session, unless it is refused. */
 final class GatewayService implements BindableService {
   private interface CallFactory<T> {
     GatewayCall createCall(
-        SessionLoop session, CallBudget.Account account, ServerCallStreamObserver<T> observer);
+        SessionLoop session,
+        CallBudget.Account account,
+        CallTimer timer,
+        ServerCallStreamObserver<T> observer);
   }
 
   private static final Status OVERSIZED_REQUEST =
@@ -26,7 +35,17 @@ final class GatewayService implements BindableService {
 
   private final List<SessionLoop> sessions;
 
-  GatewayService(List<SessionLoop> sessions) {
+  /** Has the element for the loop of each of the {@link #sessions}. */
+  private final List<CallerSessions> callerSessions;
+
+  private final Supplier<EventExecutor> currentThreadGetter;
+
+  GatewayService(
+      List<SessionLoop> sessions,
+      List<CallerSessions> callerSessions,
+      Supplier<EventExecutor> currentThreadGetter) {
+    this.currentThreadGetter = currentThreadGetter;
+    this.callerSessions = List.copyOf(callerSessions);
     this.sessions = List.copyOf(sessions);
   }
 
@@ -39,20 +58,66 @@ final class GatewayService implements BindableService {
         .build();
   }
 
+  ServerServiceDefinition bindHealthService(ServiceProbe probe) {
+    return ServerServiceDefinition.builder(HealthGrpc.SERVICE_NAME)
+        .addMethod(
+            defineMethod(
+                HealthGrpc.getCheckMethod(),
+                (session, account, timer, observer) ->
+                    new HealthCall(probe, session, account, timer, observer)))
+        .build();
+  }
+
   private <T> ServerMethodDefinition<EncodedRequest, T> defineMethod(
       MethodDescriptor<?, T> method, CallFactory<T> factory) {
     return ServerMethodDefinition.create(
         method.toBuilder(EncodedRequest.MARSHALLER, method.getResponseMarshaller()).build(),
         ServerCalls.asyncBidiStreamingCall(
-            responses -> startCall((ServerCallStreamObserver<T>) responses, factory)));
+            responses -> startCall((ServerCallStreamObserver<T>) responses, method, factory)));
   }
 
   private <T> StreamObserver<EncodedRequest> startCall(
-      ServerCallStreamObserver<T> observer, CallFactory<T> factory) {
-    SessionLoop session = sessions.get(ThreadLocalRandom.current().nextInt(sessions.size()));
-    EventLoop loop = session.loop();
+      ServerCallStreamObserver<T> observer, MethodDescriptor<?, T> method, CallFactory<T> factory) {
+    int loopIndex = ThreadLocalRandom.current().nextInt(sessions.size());
+    SessionLoop session = sessions.get(loopIndex);
     CallBudget.Account account = CallBudget.getCurrentAccount();
-    GatewayCall call = factory.createCall(session, account, observer);
+    String callerName = CallerAuthenticator.CALLER_NAME_KEY.get();
+    SessionLoop openSession =
+        callerName == null ? session : callerSessions.get(loopIndex).findOpenSession(callerName);
+    if (openSession != null && method.equals(GatewayGrpc.getTransactMethod())) {
+      openSession.refuseExcessCall(account);
+    }
+    if (account.isRefused()) {
+      // The session's loop is the bottleneck of an overload, so a refusal must not use it.
+      EventExecutor thread = currentThreadGetter.get();
+      GatewayCall call = factory.createCall(session, account, createTimer(thread), observer);
+      return forwardEvents(call, thread, account, observer);
+    }
+    CallTimer timer = new CallTimer(session.loop()::schedule);
+    GatewayCall call =
+        callerName == null
+            ? factory.createCall(session, account, timer, observer)
+            : new CallerCall(
+                () -> callerSessions.get(loopIndex).getSession(callerName),
+                callerSession -> factory.createCall(callerSession, account, timer, observer),
+                account,
+                observer);
+    return forwardEvents(call, session.loop()::execute, account, observer);
+  }
+
+  private static CallTimer createTimer(EventExecutor thread) {
+    return new CallTimer(
+        (delayNanos, task) -> {
+          Future<?> expiry = thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+          return () -> expiry.cancel(/* mayInterruptIfRunning= */ false);
+        });
+  }
+
+  private static StreamObserver<EncodedRequest> forwardEvents(
+      GatewayCall call,
+      Executor loop,
+      CallBudget.Account account,
+      ServerCallStreamObserver<?> observer) {
     observer.setOnCancelHandler(() -> loop.execute(call::handleStreamEnd));
     observer.setOnCloseHandler(() -> loop.execute(call::handleStreamEnd));
     observer.setOnReadyHandler(

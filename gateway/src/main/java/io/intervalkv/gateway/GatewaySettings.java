@@ -24,7 +24,7 @@ public record GatewaySettings(
     int loopCount,
     int maxCallCount,
     long maxBufferedBytes) {
-  public static final int DEFAULT_MAX_CALL_COUNT = 10_000;
+  public static final int DEFAULT_MAX_CALL_COUNT = 20_000;
 
   /** Holds the largest transaction with its encoding overhead. */
   public static final int MAX_MESSAGE_BYTES = Limits.MAX_FRAME_BYTES;

@@ -13,8 +13,9 @@ final class OutcomeCall extends UnaryCall<GetOutcomeResponse> {
   OutcomeCall(
       SessionLoop session,
       CallBudget.Account account,
+      CallTimer timer,
       ServerCallStreamObserver<GetOutcomeResponse> observer) {
-    super(session, account, observer);
+    super(session, account, timer, observer);
   }
 
   @Override
@@ -25,9 +26,6 @@ final class OutcomeCall extends UnaryCall<GetOutcomeResponse> {
   @Override
   CompletableFuture<GetOutcomeResponse> executeRequest(EncodedRequest request) {
     TransactionId id = TransactionId.parse(request.parseOutcomeQuery().getTransactionId());
-    if (!id.isPlaceholder()) {
-      session.outages().createCallShards(account).addPosition(id.attemptId().homePosition());
-    }
     return session.database().getOutcomeAsync(id).thenApply(this::encodeOutcome);
   }
 

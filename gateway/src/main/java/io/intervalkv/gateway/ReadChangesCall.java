@@ -17,8 +17,9 @@ final class ReadChangesCall extends UnaryCall<ReadChangesResponse> {
   ReadChangesCall(
       SessionLoop session,
       CallBudget.Account account,
+      CallTimer timer,
       ServerCallStreamObserver<ReadChangesResponse> observer) {
-    super(session, account, observer);
+    super(session, account, timer, observer);
   }
 
   @Override

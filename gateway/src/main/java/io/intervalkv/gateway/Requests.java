@@ -42,8 +42,7 @@ final class Requests {
     return addIdempotencyKey(options, message);
   }
 
-  /** Does not check the limit. */
-  static Duration decodeTimeout(io.intervalkv.gateway.v1.TransactionOptions message) {
+  private static Duration decodeTimeout(io.intervalkv.gateway.v1.TransactionOptions message) {
     long timeoutMillis = Integer.toUnsignedLong(message.getTimeoutMs());
     return timeoutMillis == 0 ? DEFAULT_TIMEOUT : Duration.ofMillis(timeoutMillis);
   }
@@ -85,14 +84,23 @@ final class Requests {
     return scan.hasEndSort() ? query.withEnd(scan.getEndSort().toByteArray()) : query;
   }
 
-  /** Returns the written key. */
-  static Key applyWrite(Write write, Transaction transaction) {
+  static void applyWrite(Write write, Transaction transaction) {
     if (!write.hasKey()) {
       throw new IllegalArgumentException("a write has no key");
     }
     Key key = decodeKey(write.getKey());
+    if (write.getTtlMs() != 0 && !write.hasPut()) {
+      throw new IllegalArgumentException("the write of key " + key + " has ttl_ms, but is no put");
+    }
     switch (write.getMutationCase()) {
-      case PUT -> transaction.put(key, write.getPut().toByteArray());
+      case PUT -> {
+        byte[] value = write.getPut().toByteArray();
+        if (write.getTtlMs() == 0) {
+          transaction.put(key, value);
+        } else {
+          transaction.put(key, value, Duration.ofMillis(write.getTtlMs()));
+        }
+      }
       case PUT_COUNTER -> transaction.putCounter(key, write.getPutCounter());
       case ADD -> {
         Add add = write.getAdd();
@@ -106,7 +114,6 @@ final class Requests {
       case MUTATION_NOT_SET ->
           throw new IllegalArgumentException("the write of key " + key + " has no mutation");
     }
-    return key;
   }
 
   private static Key decodeKey(io.intervalkv.gateway.v1.Key message) {

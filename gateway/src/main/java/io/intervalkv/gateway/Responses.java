@@ -14,6 +14,7 @@ import io.intervalkv.client.IdempotencyMismatchException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeExpiredException;
 import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.PermissionDeniedException;
 import io.intervalkv.client.ScanPage;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.SnapshotTooOldException;
@@ -29,12 +30,16 @@ import io.intervalkv.gateway.v1.Rows;
 import io.intervalkv.gateway.v1.Scan;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.LimitExceededException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts results of the client to messages, which share the results' arrays. */
 final class Responses {
@@ -73,7 +78,8 @@ final class Responses {
     var message =
         io.intervalkv.gateway.v1.Change.newBuilder()
             .setKey(encodeKey(change.key()))
-            .setVersion(change.version());
+            .setVersion(change.version())
+            .setExpiryMicros(encodeTime(change.expiryTime()));
     return switch (change.value()) {
       case null -> message.build();
       case Value.Bytes bytes -> message.setData(unsafeWrap(bytes.bytes())).build();
@@ -138,6 +144,7 @@ final class Responses {
             case NOT_A_COUNTER -> Code.NOT_A_COUNTER;
             default -> Code.BOUND_VIOLATED;
           };
+      case PermissionDeniedException _ -> Code.PERMISSION_DENIED;
       case FeedNotFoundException _ -> Code.FEED_NOT_FOUND;
       case FeedExpiredException _ -> Code.FEED_EXPIRED;
       case SnapshotTooOldException _ -> Code.SNAPSHOT_TOO_OLD;
@@ -147,12 +154,19 @@ final class Responses {
   }
 
   private static Row.Builder encodeRow(VersionedValue value) {
-    Row.Builder row = Row.newBuilder().setWriteVersion(value.writeVersion());
+    Row.Builder row =
+        Row.newBuilder()
+            .setWriteVersion(value.writeVersion())
+            .setExpiryMicros(encodeTime(value.expiryTime()));
     return switch (value.typedValue()) {
       case null -> row;
       case Value.Bytes bytes -> row.setData(unsafeWrap(bytes.bytes()));
       case Value.Counter counter -> row.setCounter(counter.value());
     };
+  }
+
+  private static long encodeTime(@Nullable Instant time) {
+    return time == null ? 0 : TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
   }
 
   private static Scan encodeScan(ScanQuery query) {

@@ -2,7 +2,11 @@ package io.intervalkv.gateway;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseOverloadedException;
+import io.intervalkv.client.tooling.ToolAccess;
+import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.util.concurrent.CompletableFuture;
@@ -11,33 +15,43 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client session and its event loop. Each call of the gateway is confined to one such loop. */
-record SessionLoop(NettyEventLoop loop, Database database, OutageTracker outages)
-    implements AutoCloseable {
-  SessionLoop(NettyEventLoop loop, Database database) {
-    this(loop, database, new OutageTracker(loop, database));
-  }
-
+record SessionLoop(NettyEventLoop loop, Database database) implements AutoCloseable {
   /** Blocks until a node has answered, or throws like {@link Database#connect}. */
   static SessionLoop connect(
       String threadName,
       ConnectString cluster,
       @Nullable TlsDirectory tls,
+      CallBudget budget,
       Consumer<Throwable> fatalErrorHandler) {
     NettyEventLoop loop =
         new NettyEventLoop(threadName, /* isDaemon= */ true, tls, fatalErrorHandler);
     try {
-      return new SessionLoop(
-          loop,
-          CompletableFuture.completedFuture(cluster)
-              .thenComposeAsync(
-                  nodes ->
-                      Database.connectOnLoop(
-                          loop, loop, nodes, DatabaseOptions.DEFAULT.withSharedSession()),
-                  loop::execute)
-              .join());
+      return CompletableFuture.completedFuture(cluster)
+          .thenComposeAsync(nodes -> connectOnLoop(loop, loop, nodes, budget), loop::execute)
+          .join();
     } catch (CompletionException exception) {
       loop.close();
       throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+    }
+  }
+
+  /** Must be called on {@code loop}. The session then bounds its outages by {@code budget}. */
+  static CompletableFuture<SessionLoop> connectOnLoop(
+      NettyEventLoop loop, Connector connector, ConnectString cluster, CallBudget budget) {
+    return Database.connectOnLoop(
+            loop, connector, cluster, DatabaseOptions.DEFAULT.withSharedSession())
+        .thenApply(
+            database -> {
+              ToolAccess.getAccess(database).setOutageCapacityCheck(budget::hasOutageCapacity);
+              return new SessionLoop(loop, database);
+            });
+  }
+
+  /** Refuses the transaction of {@code account} if the session sheds. Thread-safe. */
+  void refuseExcessCall(CallBudget.Account account) {
+    DatabaseOverloadedException refusal = ToolAccess.getAccess(database).refuseExcessCall();
+    if (refusal != null) {
+      account.refuseCall(Code.OVERLOADED, String.valueOf(refusal.getMessage()));
     }
   }
 

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code Transact} call. The remote caller is the body of {@link Database#runTransactionAsync},
- * so its retries get the client's backoff, age and intents. Confined to the session's loop.
+ * so its retries get the client's backoff, age and intents. See {@link GatewayCall} for its thread.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each callback handles both results.
 final class TransactionStream implements GatewayCall {
@@ -52,8 +52,6 @@ final class TransactionStream implements GatewayCall {
     COMMITTING,
     /** The last response waits until no earlier stream with the idempotency key can commit. */
     FENCING,
-    /** The only response, a refusal, waits for the {@link RefusalPacer}. */
-    REFUSING,
     CLOSED
   }
 
@@ -75,7 +73,6 @@ final class TransactionStream implements GatewayCall {
   private final CallBudget.Account account;
   private final CallTimer timer;
   private final AttemptMemory memory;
-  private final OutageTracker.CallShards shards;
   private final ServerCallStreamObserver<TransactResponse> observer;
   private final ArrayDeque<EncodedRequest> requests = new ArrayDeque<>();
   private State state = State.NEW;
@@ -99,13 +96,12 @@ final class TransactionStream implements GatewayCall {
   TransactionStream(
       SessionLoop session,
       CallBudget.Account account,
+      CallTimer timer,
       ServerCallStreamObserver<TransactResponse> observer) {
-
     this.database = session.database();
     this.account = account;
-    this.timer = new CallTimer(session.loop());
+    this.timer = timer;
     this.memory = new AttemptMemory(account);
-    this.shards = session.outages().createCallShards(account);
     this.observer = observer;
   }
 
@@ -123,25 +119,13 @@ final class TransactionStream implements GatewayCall {
     requests.add(request);
     if (state == State.NEW) {
       try {
+        account.checkAdmitted();
         beginTransaction(request.parseTransact().message().getOptions());
       } catch (RuntimeException exception) {
-        refuseFirstRequest(request, exception);
+        sendRefusal(Requests.hasValidIdempotencyKey(request.extractOptions()), exception);
       }
     }
     processRequests();
-  }
-
-  private void refuseFirstRequest(EncodedRequest request, RuntimeException failure) {
-    var options = request.extractOptions();
-    boolean hasValidKey = Requests.hasValidIdempotencyKey(options);
-    Duration delay = account.reserveRefusalDelay(Requests.decodeTimeout(options));
-    if (delay.isZero()) {
-      sendRefusal(hasValidKey, failure);
-    } else {
-      state = State.REFUSING;
-      requests.clear();
-      timer.startTimeout(delay, () -> sendRefusal(hasValidKey, failure));
-    }
   }
 
   /** There is no fence, so an earlier stream with the request's idempotency key may commit. */
@@ -187,9 +171,6 @@ final class TransactionStream implements GatewayCall {
       } else {
         closeWithoutAnswer(status);
       }
-    } else if (state == State.REFUSING) {
-      // Further requests have exceeded the bytes of refused calls.
-      closeWithoutAnswer(Status.UNAVAILABLE.withDescription(failure.getMessage()));
     } else {
       rollBackStream(TransactResponse.newBuilder().setError(Responses.encodeError(failure)));
     }
@@ -230,7 +211,6 @@ final class TransactionStream implements GatewayCall {
   }
 
   private void beginTransaction(io.intervalkv.gateway.v1.TransactionOptions message) {
-    account.checkAdmitted();
     TransactionOptions options =
         Requests.decodeOptions(message).withReadSizeListener(memory::chargeReply);
     callerToken = options.sessionToken();
@@ -249,9 +229,6 @@ final class TransactionStream implements GatewayCall {
       return;
     }
     IdempotencyKey idempotencyKey = options.idempotencyKey();
-    if (idempotencyKey != null) {
-      shards.addKey(idempotencyKey.getRowKey());
-    }
     timer.cancelTimeout(); // The client enforces the timeout from here on.
     state = State.BUSY;
     String tokenText = message.getSessionToken();
@@ -350,9 +327,7 @@ final class TransactionStream implements GatewayCall {
       sendRetry(FENCE_ABORT);
       return;
     }
-    request
-        .getWritesList()
-        .forEach(write -> shards.addKey(Requests.applyWrite(write, getWriter("writes"))));
+    request.getWritesList().forEach(write -> Requests.applyWrite(write, getWriter("writes")));
     switch (request.getOperationCase()) {
       case READ -> awaitRows(readKeys(request.getRead()));
       case SCAN -> awaitRows(scanRange(Requests.decodeScan(request.getScan())));
@@ -374,7 +349,6 @@ final class TransactionStream implements GatewayCall {
     Set<Key> seenKeys = new HashSet<>();
     List<Key> distinctUpdateKeys = updateKeys.stream().filter(seenKeys::add).toList();
     List<Key> distinctPlainKeys = plainKeys.stream().filter(seenKeys::add).toList();
-    seenKeys.forEach(shards::addKey);
     return (updateKeys.isEmpty()
             ? Objects.requireNonNull(view).getAllVersionedAsync(distinctPlainKeys)
             : getWriter("update_keys")
@@ -386,7 +360,6 @@ final class TransactionStream implements GatewayCall {
   }
 
   private CompletableFuture<Rows> scanRange(ScanQuery query) {
-    shards.addPosition(query.range().partition().getHashPosition());
     return Objects.requireNonNull(view).scanAsync(query).thenApply(Responses::encodePage);
   }
 
@@ -394,9 +367,7 @@ final class TransactionStream implements GatewayCall {
     state = State.BUSY;
     // The read of a snapshot continues after the end of its stream.
     account.addReference();
-    shards.startRead();
-    rows.whenComplete((_, _) -> shards.finishRead())
-        .thenAccept(this::sendRows)
+    rows.thenAccept(this::sendRows)
         .exceptionally(
             failure -> {
               if (view instanceof Transaction) {
@@ -505,7 +476,7 @@ final class TransactionStream implements GatewayCall {
   }
 
   private boolean isEnding() {
-    return state == State.FENCING || state == State.REFUSING || state == State.CLOSED;
+    return state == State.FENCING || state == State.CLOSED;
   }
 
   /** Ends a stream that is not committing, with an answer that claims that nothing is written. */

@@ -19,10 +19,14 @@ abstract class UnaryCall<R> implements GatewayCall {
   private boolean hasRequest;
   private boolean isClosed;
 
-  UnaryCall(SessionLoop session, CallBudget.Account account, ServerCallStreamObserver<R> observer) {
+  UnaryCall(
+      SessionLoop session,
+      CallBudget.Account account,
+      CallTimer timer,
+      ServerCallStreamObserver<R> observer) {
     this.session = session;
     this.account = account;
-    this.timer = new CallTimer(session.loop());
+    this.timer = timer;
     this.observer = observer;
   }
 

@@ -12,16 +12,7 @@ import org.junit.jupiter.api.Test;
 class CallBudgetTest {
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
 
-  private final CallBudget budget =
-      new CallBudget(
-          new GatewaySettings(
-              new NodeAddress("127.0.0.1", 0),
-              ConnectString.parse("127.0.0.1:1"),
-              /* isListenerPlaintext= */ false,
-              /* isInsecure= */ false,
-              /* loopCount= */ 1,
-              /* maxCallCount= */ 1,
-              MAX_BUFFERED_BYTES));
+  private final CallBudget budget = createBudget(/* maxCallCount= */ 1);
 
   @Test
   void admitsACallWhileRefusedOnesAreOpen() {
@@ -37,29 +28,18 @@ class CallBudgetTest {
   }
 
   @Test
-  void boundsStalledAndOtherCallsTogether() {
-    CallBudget.Account first = openAccount();
-    assertThat(first.tryStall()).isTrue();
-    CallBudget.Account second = openAccount();
-    second.checkAdmitted();
-    assertThat(second.tryStall()).isFalse();
-
-    second.setStalled(true);
-
-    assertThatThrownBy(openAccount()::checkAdmitted).hasMessageContaining("limit of 1 calls");
-    first.releaseReference();
-    second.releaseReference();
-    second.setStalled(true);
-    assertThat(budget.getStalledCount()).isZero();
-  }
-
-  @Test
-  void keepsHalfOfTheBytesFromCallsForUnavailableShards() {
-    CallBudget.Account account = openAccount();
+  void keepsHalfOfTheCallsAndOfTheBytesFromCallsForUnavailableShards() {
+    CallBudget largerBudget = createBudget(/* maxCallCount= */ 2);
+    CallBudget.Account account = openAccount(largerBudget);
     account.chargeBytes(MAX_BUFFERED_BYTES / 2 + 1);
-    assertThat(account.tryStall()).isFalse();
+    assertThat(largerBudget.hasOutageCapacity()).isFalse();
     account.releaseBytes(1);
-    assertThat(account.tryStall()).isTrue();
+    assertThat(largerBudget.hasOutageCapacity()).isTrue();
+
+    openAccount(largerBudget).checkAdmitted();
+    assertThat(largerBudget.hasOutageCapacity()).isFalse();
+    account.releaseReference();
+    assertThat(largerBudget.hasOutageCapacity()).isTrue();
   }
 
   @Test
@@ -81,7 +61,23 @@ class CallBudgetTest {
     assertThat(budget.getCallCount()).isZero();
   }
 
+  private static CallBudget createBudget(int maxCallCount) {
+    return new CallBudget(
+        new GatewaySettings(
+            new NodeAddress("127.0.0.1", 0),
+            ConnectString.parse("127.0.0.1:1"),
+            /* isListenerPlaintext= */ false,
+            /* isInsecure= */ false,
+            /* loopCount= */ 1,
+            maxCallCount,
+            MAX_BUFFERED_BYTES));
+  }
+
   private CallBudget.Account openAccount() {
-    return (CallBudget.Account) budget.newServerStreamTracer("method", new Metadata());
+    return openAccount(budget);
+  }
+
+  private static CallBudget.Account openAccount(CallBudget owner) {
+    return (CallBudget.Account) owner.newServerStreamTracer("method", new Metadata());
   }
 }

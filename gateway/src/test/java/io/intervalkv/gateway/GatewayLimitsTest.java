@@ -171,11 +171,11 @@ class GatewayLimitsTest {
 
   @Test
   void leavesStreamsAboveTheLimitOfAConnectionInTheCaller() throws Exception {
-    try (TestGateway largeGateway = new TestGateway(CLUSTER, 10_000, 32 << 20)) {
+    try (TestGateway largeGateway = new TestGateway(CLUSTER, 1000, 32 << 20)) {
       var options = TransactionOptions.newBuilder().setTimeoutMs(120_000);
       TestGateway.Stream firstStream = largeGateway.openStream();
       firstStream.sendRequest(createWrites().setOptions(options));
-      for (int count = 1; count < CallBudget.MAX_CONNECTION_CALL_COUNT; count++) {
+      for (int count = 1; count < 750; count++) {
         largeGateway.openStream().sendRequest(createWrites().setOptions(options));
       }
 

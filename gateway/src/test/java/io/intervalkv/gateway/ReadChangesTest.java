@@ -16,6 +16,7 @@ import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.gateway.v1.Key;
 import io.intervalkv.gateway.v1.ReadChangesRequest;
 import io.intervalkv.gateway.v1.ReadChangesResponse;
+import io.intervalkv.gateway.v1.Write;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,29 @@ class ReadChangesTest {
   @AutoClose private static final EmbeddedCluster CLUSTER = EmbeddedCluster.start();
   @AutoClose private final TestGateway gateway = new TestGateway(CLUSTER);
   @AutoClose private final Database database = CLUSTER.connect();
+
+  @Test
+  void reportsTheExpiryOfAPutAndThenItsDelete() throws Exception {
+    database.getFeeds().createFeed("holds", ChangeFeeds.DEFAULT_RETENTION);
+    Write.Builder put = createPut("a", "1").setTtlMs(100);
+    put.setKey(put.getKey().toBuilder().setNamespace("holds"));
+    long version = gateway.commitWrites(put).getCommitted().getVersion();
+
+    ReadChangesRequest.Builder request = ReadChangesRequest.newBuilder().setNamespace("holds");
+    while (readPage(request).getChangesCount() < 2) {
+      Thread.sleep(50);
+    }
+
+    List<Change> changes = readPage(request).getChangesList();
+    assertThat(changes.getFirst().getExpiryMicros())
+        .isBetween(version + 100_000, changes.getLast().getVersion());
+    assertThat(changes.getLast().getExpiryMicros()).isZero();
+    assertThat(changes.getLast().hasData()).isFalse();
+    for (Write.Builder write :
+        List.of(createPut("b", "1").setTtlMs(-1), createWrite("b").setPutCounter(1).setTtlMs(1))) {
+      assertThat(gateway.commitWrites(write).getError().getCode()).isEqualTo(Code.INVALID_REQUEST);
+    }
+  }
 
   @Test
   void dividesTheChangesOfAFeedAndContinuesAtTheirCursors() throws Exception {

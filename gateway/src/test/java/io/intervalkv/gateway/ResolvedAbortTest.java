@@ -14,6 +14,7 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.testkit.EmbeddedCluster;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
@@ -28,14 +29,16 @@ class ResolvedAbortTest {
   void sendsARetryForAnAbortThatNoListenerHasReported() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(1, 1);
         TestGateway otherGateway = new TestGateway(cluster);
-        SessionLoop session = connectSession(cluster)) {
+        SessionLoop session = connectSession(cluster, otherGateway.server.getBudget())) {
       ConnectString nodes = ConnectString.parse(cluster.getConnectString());
       GatewaySettings settings =
           new GatewaySettings(new NodeAddress("127.0.0.1", 0), nodes, false, false, 1, 1, 32 << 20);
       SessionLoop silentSession = new SessionLoop(session.loop(), hideResults(session.database()));
       Server server =
           NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-              .addService(new GatewayService(List.of(silentSession)))
+              .addService(
+                  new GatewayService(
+                      List.of(silentSession), List.of(), () -> ImmediateEventExecutor.INSTANCE))
               .addStreamTracerFactory(new CallBudget(settings))
               .directExecutor()
               .build()
@@ -58,9 +61,9 @@ class ResolvedAbortTest {
     }
   }
 
-  private static SessionLoop connectSession(EmbeddedCluster cluster) {
+  private static SessionLoop connectSession(EmbeddedCluster cluster, CallBudget budget) {
     return SessionLoop.connect(
-        "test-loop", ConnectString.parse(cluster.getConnectString()), null, _ -> {});
+        "test-loop", ConnectString.parse(cluster.getConnectString()), null, budget, _ -> {});
   }
 
   private static Database hideResults(Database database) {

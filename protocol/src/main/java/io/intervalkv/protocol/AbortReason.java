@@ -37,6 +37,8 @@ public enum AbortReason {
   KEY_OVERLOADED,
   /** A restore has locked the cluster. The client does not retry. */
   RESTORE_IN_PROGRESS,
-  /** The role of the session's certificate may not write. The client does not retry. */
+  /**
+   * The session's certificate lacks a role or a grant, or is revoked. The client does not retry.
+   */
   PERMISSION_DENIED
 }

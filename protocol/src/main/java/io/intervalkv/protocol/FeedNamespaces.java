@@ -2,7 +2,10 @@ package io.intervalkv.protocol;
 
 import java.nio.charset.StandardCharsets;
 
-/** The names that select a change feed, and the namespace that stores the records of all feeds. */
+/**
+ * The names that select a change feed, and the namespace that stores the records of feeds and of
+ * expiring rows.
+ */
 public final class FeedNamespaces {
   /** Selects the feed of every namespace, reserved ones included. No namespace has this name. */
   public static final String ALL = "";

@@ -28,6 +28,12 @@ public final class Key implements Encodable, Comparable<Key> {
   /** The same for the rows of releases up to 0.2.0, which have whole names as their keys. */
   public static final String NAMED_IDEMPOTENCY_NAMESPACE = "intervalkv.idempotency";
 
+  /** Reserved for the records of unfinished imports and restores. */
+  public static final String TRANSFER_NAMESPACE = "intervalkv.transfer";
+
+  /** Has no rows. A session reads it to test whether a shard serves. */
+  public static final String PROBE_NAMESPACE = "intervalkv.probe";
+
   /** Abbreviates {@link #IDEMPOTENCY_NAMESPACE} in each of its many rows. It is not UTF-8. */
   private static final byte IDEMPOTENCY_ABBREVIATION = (byte) 0xFF;
 
@@ -116,6 +122,11 @@ public final class Key implements Encodable, Comparable<Key> {
     return hashPosition == other.hashPosition
         && Arrays.equals(
             encoding, 0, getPartitionEnd(), other.encoding, 0, other.getPartitionEnd());
+  }
+
+  public boolean isInSameNamespace(Key other) {
+    return Arrays.equals(
+        encoding, 0, getNamespaceEnd(), other.encoding, 0, other.getNamespaceEnd());
   }
 
   int compareSort(byte[] otherSort) {

@@ -26,6 +26,9 @@ public final class Limits {
    */
   public static final long MAX_VERSION_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(20);
 
+  /** A node's bounds of the cluster time exclude a longer jump or pause of its raw clock. */
+  public static final long MAX_CLOCK_JUMP_MICROS = TimeUnit.SECONDS.toMicros(4);
+
   /** A shard refuses a version or an id that is further ahead of its cluster time. */
   public static final long MAX_CLOCK_LEAD_MICROS = 10_000_000;
 

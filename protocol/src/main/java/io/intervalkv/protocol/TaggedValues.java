@@ -2,17 +2,29 @@ package io.intervalkv.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes a value as one tag byte and a payload: a byte string or a 64-bit counter. Messages, logs
- * and rows all carry values in this form.
+ * Encodes a value as one tag byte and a payload: a byte string, one that follows its 64-bit TTL or
+ * expiry time, or a 64-bit counter. Messages, logs and rows all carry values in this form.
  */
 public final class TaggedValues {
+  private static final int EXPIRING_HEADER_BYTES = 1 + Long.BYTES;
+
   public static final int COUNTER_BYTES = 1 + Long.BYTES;
-  public static final int MAX_TAGGED_BYTES = 1 + Limits.MAX_VALUE_BYTES;
+  public static final int MAX_TAGGED_BYTES = EXPIRING_HEADER_BYTES + Limits.MAX_VALUE_BYTES;
 
   private static final byte BYTE_STRING_TAG = 0;
   private static final byte COUNTER_TAG = 1;
+  private static final byte TTL_TAG = 2;
+  private static final byte EXPIRY_TIME_TAG = 3;
+
+  /** About 100 years. */
+  public static final long MAX_TTL_MICROS = TimeUnit.DAYS.toMicros(36_500);
+
+  /** The end of the year 9999, which is the last one in RFC 3339. */
+  public static final long MAX_EXPIRY_MICROS = TimeUnit.SECONDS.toMicros(253_402_300_800L) - 1;
 
   private TaggedValues() {}
 
@@ -27,8 +39,60 @@ public final class TaggedValues {
     return ByteBuffer.allocate(COUNTER_BYTES).put(COUNTER_TAG).putLong(value).array();
   }
 
+  /** Encodes a byte string that expires {@code ttlMicros} after its commit. */
+  public static byte[] encodeWithTtl(byte[] value, long ttlMicros) {
+    return encodeExpiring(TTL_TAG, ttlMicros, value);
+  }
+
+  /** Encodes a byte string that expires at the cluster time {@code expiryMicros}. */
+  public static byte[] encodeWithExpiryTime(byte[] value, long expiryMicros) {
+    return encodeExpiring(EXPIRY_TIME_TAG, expiryMicros, value);
+  }
+
+  private static byte[] encodeExpiring(byte tag, long micros, byte[] value) {
+    return ByteBuffer.allocate(EXPIRING_HEADER_BYTES + value.length)
+        .put(tag)
+        .putLong(micros)
+        .put(value)
+        .array();
+  }
+
+  /** Returns whether {@code tagged} is a byte string, with no expiry or with a valid one. */
   public static boolean isByteString(byte[] tagged) {
-    return tagged.length > 0 && tagged[0] == BYTE_STRING_TAG;
+    if (!isExpiring(tagged)) {
+      return tagged.length > 0 && tagged[0] == BYTE_STRING_TAG;
+    }
+    long micros = ByteBuffer.wrap(tagged).getLong(1);
+    return micros > 0 && micros <= (tagged[0] == TTL_TAG ? MAX_TTL_MICROS : MAX_EXPIRY_MICROS);
+  }
+
+  /** Returns whether {@code tagged} has a TTL or an expiry time. Null is a delete. */
+  public static boolean isExpiring(byte @Nullable [] tagged) {
+    return tagged != null
+        && tagged.length >= EXPIRING_HEADER_BYTES
+        && (tagged[0] == TTL_TAG || tagged[0] == EXPIRY_TIME_TAG);
+  }
+
+  /**
+   * Replaces a TTL with the expiry time that follows from {@code commitMicros}, as in each row.
+   * Returns any other value itself.
+   */
+  public static byte @Nullable [] resolveTtl(byte @Nullable [] tagged, long commitMicros) {
+    if (tagged == null || !isExpiring(tagged) || tagged[0] != TTL_TAG) {
+      return tagged;
+    }
+    ByteBuffer row = ByteBuffer.wrap(tagged.clone());
+    return row.put(0, EXPIRY_TIME_TAG).putLong(1, commitMicros + row.getLong(1)).array();
+  }
+
+  /** Returns the expiry time of a row for which {@link #isExpiring} holds. */
+  public static long decodeExpiry(byte[] tagged) {
+    return ByteBuffer.wrap(tagged).getLong(1);
+  }
+
+  /** Returns the size that counts toward the value limit. */
+  public static int getValueBytes(byte[] tagged) {
+    return tagged.length - (isExpiring(tagged) ? EXPIRING_HEADER_BYTES : 1);
   }
 
   public static boolean isCounter(byte[] tagged) {
@@ -37,7 +101,7 @@ public final class TaggedValues {
 
   /** Returns a copy of the payload of a value for which {@link #isByteString} holds. */
   public static byte[] decodeByteString(byte[] tagged) {
-    return Arrays.copyOfRange(tagged, 1, tagged.length);
+    return Arrays.copyOfRange(tagged, tagged.length - getValueBytes(tagged), tagged.length);
   }
 
   /** Returns the payload of a value for which {@link #isCounter} holds. */
@@ -45,7 +109,7 @@ public final class TaggedValues {
     return ByteBuffer.wrap(tagged).getLong(1);
   }
 
-  /** Returns the size that counts toward the value and transaction limits. */
+  /** Returns the size that counts toward the transaction limit. */
   public static int getPayloadBytes(byte[] tagged) {
     return tagged.length - 1;
   }

@@ -77,6 +77,11 @@ final class ElectionTimer {
         && context.clockNanos - startNanos < context.host.getElectionTimeoutNanos(leaderId) / 2;
   }
 
+  /** Returns false from the start of a campaign until the next message of a leader. */
+  boolean isLeaderKnown() {
+    return leaderId != 0;
+  }
+
   /** Returns whether a leader has sent a message within its election timeout. */
   boolean hasLeaderContact() {
     return leaderId != 0

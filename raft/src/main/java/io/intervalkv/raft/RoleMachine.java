@@ -57,7 +57,7 @@ final class RoleMachine {
     if (leader != null) {
       return context.memberId;
     }
-    return follower != null && election == null ? follower.getLeaderId() : 0;
+    return follower != null && electionTimer.isLeaderKnown() ? follower.getLeaderId() : 0;
   }
 
   long getLeaderCommitIndex() {

@@ -73,6 +73,15 @@ class ElectionTest {
   }
 
   @Test
+  void reportsNoLeaderAfterYieldingToAnotherPreVote() {
+    cluster.isolateMember(follower.id);
+    cluster.waitUntil(() -> follower.replica.getRole() == RaftRole.PRE_CANDIDATE);
+    follower.replica.handleMessage(8, new VoteRequest(term + 1, 7, 0, 100, term, true));
+    assertThat(follower.replica.getRole()).isEqualTo(RaftRole.FOLLOWER);
+    assertThat(follower.replica.getLeaderId()).isZero();
+  }
+
+  @Test
   void stepsDownWithoutQuorum() {
     cluster.isolateMember(leader.id);
     cluster.waitUntil(() -> leader.notifications.contains("lost"));

@@ -24,7 +24,7 @@ final class PromiseFaults {
       witnessIncarnation = witness.replica.getIncarnation();
       position = owner.replica.setWitness(witness.id);
       owner.disk.witnessId = witness.id;
-      witness.isWitness = true;
+      witness.heldPromiseCount++;
     }
 
     boolean hasOwner() {
@@ -102,6 +102,7 @@ final class PromiseFaults {
       }
     } else if (promise.hasOwner()) {
       promises.remove(promise);
+      promise.witness.heldPromiseCount--;
       promise.owner.replica.setWitness(0);
       promise.owner.disk.witnessId = 0;
     }

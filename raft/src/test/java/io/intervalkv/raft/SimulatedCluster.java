@@ -110,7 +110,7 @@ final class SimulatedCluster {
     return member.disk.isRecovering
         || member.disk.isRepairingLoss
         || contestedIds.get(member.id)
-        || (hasDuplicate(member.id) && duplicates.get(member.id).isWitness);
+        || (hasDuplicate(member.id) && duplicates.get(member.id).heldPromiseCount > 0);
   }
 
   boolean hasDuplicate(int id) {

@@ -28,8 +28,8 @@ final class SimulatedMember implements RaftHost {
   /** Whether another process of the member has run at the same time as this one. */
   boolean hasOverlapped;
 
-  /** Whether another member has made a promise to this process. */
-  boolean isWitness;
+  /** The promises of other members to this process that their owners have not released. */
+  int heldPromiseCount;
 
   Consumer<LogEntry> applyListener = _ -> {};
 

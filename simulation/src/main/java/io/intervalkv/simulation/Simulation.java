@@ -13,6 +13,7 @@ import io.intervalkv.simulation.fault.UpgradeScenario;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
+import io.intervalkv.simulation.workload.ExpiryScenario;
 import io.intervalkv.simulation.workload.FeedScenario;
 import io.intervalkv.simulation.workload.OverloadScenario;
 import io.intervalkv.simulation.workload.Workload;
@@ -55,6 +56,11 @@ public final class Simulation {
 
   static final long FEED_SEED_INTERVAL = 16;
 
+  /** These values select none of the seeds that the build runs without expiring rows. */
+  static final long FIRST_EXPIRY_SEED = 3_000_007;
+
+  static final long EXPIRY_SEED_INTERVAL = 5;
+
   private Simulation() {}
 
   /**
@@ -77,6 +83,7 @@ public final class Simulation {
           hasOverload(seed),
           seed >= FIRST_OUTAGE_SEED && seed % 2 == 0,
           hasFeed(seed),
+          hasExpiry(seed),
           hasUpgrade(seed) ? new UpgradeScenario(cluster) : null);
     } catch (RuntimeException exception) {
       failure = exception;
@@ -98,6 +105,10 @@ public final class Simulation {
     return seed >= FIRST_FEED_SEED && (seed - FIRST_FEED_SEED) % FEED_SEED_INTERVAL == 0;
   }
 
+  private static boolean hasExpiry(long seed) {
+    return seed >= FIRST_EXPIRY_SEED && (seed - FIRST_EXPIRY_SEED) % EXPIRY_SEED_INTERVAL == 0;
+  }
+
   private static boolean hasUpgrade(long seed) {
     return seed >= FIRST_UPGRADE_SEED && (seed - FIRST_UPGRADE_SEED) % UPGRADE_SEED_INTERVAL == 0;
   }
@@ -113,6 +124,7 @@ public final class Simulation {
       boolean hasOverload,
       boolean hasOutages,
       boolean hasFeed,
+      boolean hasExpiry,
       @Nullable UpgradeScenario upgrade) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
@@ -150,6 +162,10 @@ public final class Simulation {
     if (feed != null) {
       feed.start();
     }
+    ExpiryScenario expiry = hasExpiry ? new ExpiryScenario(workload, cluster) : null;
+    if (expiry != null) {
+      expiry.start();
+    }
     scheduler.advanceTime(faultDuration);
 
     faults.stop();
@@ -167,6 +183,9 @@ public final class Simulation {
         () -> cluster.getNodes().stream().noneMatch(SimulatedNode::isLeadingWithTimeInDoubt));
     workload.stop();
     cluster.waitUntil("all votes to be decided", () -> cluster.getUndecidedVoteCount() == 0);
+    if (expiry != null) {
+      expiry.verifyFinalRows();
+    }
     workload.runAudit();
     if (feed != null) {
       feed.finishCopy();

@@ -12,6 +12,7 @@ import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.network.FrameRule;
 import java.lang.management.ManagementFactory;
@@ -24,7 +25,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of a key that an unavailable shard keeps held must not affect the reads of other keys. */
 class BlockedReadTest extends ScriptedClusterFixture {
@@ -107,9 +107,6 @@ class BlockedReadTest extends ScriptedClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A fresh scan waits for the undecided writers of its whole range, not of its page",
-      withExceptions = AssertionError.class)
   void scansFreshPageThatEndsBeforeHeldKey() {
     checkPageBeforeHeldKey(/* isReverse= */ false, 1, () -> connect().beginTransaction());
   }
@@ -165,6 +162,23 @@ class BlockedReadTest extends ScriptedClusterFixture {
     assertThat(cluster.waitForResult(page).rows().getLast().key()).isEqualTo(lastKey);
   }
 
+  /** The first page is full before the held key, but the reader has deleted one of its rows. */
+  @Test
+  void includesAcknowledgedCommitInAScanThatContinuesAfterOwnDeletes() {
+    writeRows(2, 1);
+    Transaction reader = connect().beginTransaction();
+    FrameRule decisionRule = commitWithHeldDecision(getRowKey(2));
+
+    reader.delete(getRowKey(0));
+    var page = reader.scanAsync(ScanQuery.of(keys.getFirst()).withLimit(2));
+    cluster.getScheduler().advanceTime(Duration.ofMillis(1500));
+    decisionRule.releaseFrames();
+
+    assertThat(cluster.waitForResult(page).rows())
+        .map(row -> row.key())
+        .containsExactly(getRowKey(1), getRowKey(2));
+  }
+
   /** The read of a later deletion raises the view, at which the scan reaches the held key. */
   @Test
   void includesAcknowledgedCommitInAScanThatGrowsAtAHigherVersion() {
@@ -188,9 +202,7 @@ class BlockedReadTest extends ScriptedClusterFixture {
         .containsExactly(getRowKey(1), getRowKey(2));
   }
 
-  /**
-   * Returns the rule that keeps an acknowledged write of {@code lastKey} undecided on its shard.
-   */
+  /** Returns the rule that keeps a committed write of {@code lastKey} undecided on its shard. */
   private FrameRule commitWithHeldDecision(Key lastKey) {
     long futureVersion = database.getSessionToken().version() + 8_000_000;
     Request read = new Request.Read(futureVersion, Request.Read.LATEST, List.of(keys.getLast()));
@@ -199,8 +211,15 @@ class BlockedReadTest extends ScriptedClusterFixture {
         cluster.getNetwork().holdFrames(frame -> frame.isRequest(Request.Decide.class));
     Transaction writer = database.beginTransaction();
     List.of(lastKey, keys.getLast()).forEach(key -> writer.put(key, VALUE));
-    assertThat(cluster.waitForResult(writer.commitAsync()))
-        .isInstanceOf(CommitResult.Committed.class);
+    // The session would withhold that version until recovery has ended, which no reader can know.
+    var _ = writer.commitAsync();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(300));
+    assertThat(decisionRule.getHeldFrames())
+        .isNotEmpty()
+        .allMatch(
+            frame ->
+                frame.request().request() instanceof Request.Decide decide
+                    && decide.decision() instanceof ParticipantState.Committed);
     cluster.getNetwork().holdFrames(frame -> frame.request() != null && frame.hasShard(2));
     return decisionRule;
   }

@@ -8,6 +8,7 @@ import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.ChangePage;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.FeedCursor;
+import io.intervalkv.client.FeedDetails;
 import io.intervalkv.client.FeedExpiredException;
 import io.intervalkv.client.FeedNotFoundException;
 import io.intervalkv.client.Transaction;
@@ -58,6 +59,29 @@ class ChangeFeedTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void listsTheFeedsWithTheirRetainedBytes() {
+    createFeed("short", Duration.ofSeconds(1));
+    createFeed("deleted", DAY);
+    cluster.waitForResult(feeds.deleteFeedAsync("deleted"));
+    long version =
+        commitWrites(
+            transaction -> {
+              keys.forEach(key -> transaction.put(key, new byte[1000]));
+              transaction.put(keys.getFirst().withNamespace("short"), VALUE);
+            });
+    readChanges(Duration.ofSeconds(5));
+
+    List<FeedDetails> details = cluster.waitForResult(feeds.listFeedsAsync());
+
+    assertThat(details).map(FeedDetails::namespace).containsExactly(NAMESPACE, "short");
+    assertThat(details).allMatch(feed -> feed.isOnAllShards() && feed.watermark() > version);
+    assertThat(details.getFirst().sizeBytes()).isBetween(2000L, 2100L);
+    assertThat(details.getFirst().startVersion()).isLessThan(version);
+    assertThat(details.getLast().sizeBytes()).isZero();
+    assertThat(details.getLast().startVersion()).isEqualTo(version);
+  }
+
+  @Test
   void holdsTheWatermarkBelowAVoteThatStaysUndecided() {
     FeedCursor otherCursor = createFeed("other", DAY);
     FrameRule decisions =
@@ -73,6 +97,8 @@ class ChangeFeedTest extends ScriptedClusterFixture {
     assertThat(cursor.getWatermark()).isLessThan(version);
     assertThat(readPage(otherCursor).nextCursor().getWatermark()).isGreaterThan(version);
 
+    cluster.waitUntil(
+        "a stall to be counted", () -> cluster.getServerEventCount("feed_watermark_stalls") > 0);
     decisions.releaseFrames();
     assertThat(readChanges(Duration.ofSeconds(2))).hasSize(2);
     assertThat(cursor.getWatermark()).isGreaterThan(version);

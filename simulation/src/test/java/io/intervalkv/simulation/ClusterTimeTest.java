@@ -156,6 +156,51 @@ class ClusterTimeTest {
     assertThat(versionQueryCount).isZero();
   }
 
+  enum Role {
+    LEADER,
+    FOLLOWER,
+    HOST,
+    REFERENCE
+  }
+
+  /** The second group gets no sample for 3 s, so it keeps its lease of the time before the jump. */
+  @ParameterizedTest
+  @CsvSource({
+    "LEADER, 10", "LEADER, 500", "LEADER, 2000",
+    "FOLLOWER, 10", "FOLLOWER, 500", "FOLLOWER, 2000",
+    "HOST, 10", "HOST, 500", "HOST, 2000",
+    "REFERENCE, 10", "REFERENCE, 500", "REFERENCE, 2000"
+  })
+  void keepsOrderAfterOneRawClockHasJumpedForward(Role role, int jumpMillis) {
+    startCluster(0);
+    List<Machine> secondGroup = listReplicaMachines(keys.getLast());
+    for (int delayMillis : List.of(0, 30, 200, 700)) {
+      runTrials(Duration.ofMillis(300));
+      FrameRule samples =
+          cluster
+              .getNetwork()
+              .holdFrames(
+                  frame ->
+                      frame.purpose() == Handshake.Purpose.TIME
+                          && secondGroup.contains(frame.target()));
+      cluster.getScheduler().schedule(Duration.ofSeconds(3).toNanos(), samples::releaseFrames);
+      findNode(role).getMachine().advanceClocks(jumpMillis * 1000L);
+      cluster.getScheduler().advanceTime(Duration.ofMillis(delayMillis));
+
+      // The leases end after 3 s. Commits are then in doubt until the next grant, but no snapshot.
+      long version = commitPut(sessions.getFirst(), keys.getFirst());
+      assertThat(commitPut(sessions.getLast(), keys.getLast())).isGreaterThan(version);
+      long endNanos = cluster.getScheduler().getNowNanos() + Duration.ofSeconds(12).toNanos();
+      for (int trial = 0; cluster.getScheduler().getNowNanos() < endNanos; trial++) {
+        assertSnapshotIsFresh(keys.get(trial % 2), keys.get(1 - trial % 2));
+        cluster.getScheduler().advanceTime(Duration.ofMillis(37));
+      }
+
+      waitUntilSynchronized();
+      assertThat(measureCommitNanos()).isLessThan(5_000_000);
+    }
+  }
+
   /** The next leader reports the vote, so no reader may have seen the abort. */
   @Test
   void holdsTheKeysOfAWithdrawnVoteUntilItsAbortCommits() {
@@ -397,6 +442,24 @@ class ClusterTimeTest {
   private static void loseRawTime(SimulatedNode node) {
     node.getMachine().advanceClocks(-30_000);
     node.getMachine().slewClocks(30_000);
+  }
+
+  /** The leader and the follower are those of the first key. */
+  private SimulatedNode findNode(Role role) {
+    SimulatedNode leader = findLeader(keys.getFirst());
+    SimulatedNode reference = cluster.findLeader(ClusterMap.METADATA_SHARD_ID).orElseThrow();
+    List<Machine> group = listReplicaMachines(keys.getFirst());
+    return cluster.getNodes().stream()
+        .filter(
+            node ->
+                switch (role) {
+                  case LEADER -> node == leader;
+                  case FOLLOWER -> node != leader && group.contains(node.getMachine());
+                  case HOST -> node != reference && hosts.contains(node);
+                  case REFERENCE -> node == reference;
+                })
+        .findFirst()
+        .orElseThrow();
   }
 
   private SimulatedNode findLeader(Key key) {

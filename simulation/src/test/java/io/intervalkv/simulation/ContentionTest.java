@@ -11,11 +11,14 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.network.Frame;
+import io.intervalkv.simulation.network.FrameRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -89,7 +92,7 @@ class ContentionTest {
   @ValueSource(booleans = {false, true})
   void letsTransactionsOfASlowClientTakeTurns(boolean isForUpdate) {
     hasHints = isForUpdate;
-    client.getMachine().setNetworkDelayNanos(TimeUnit.MILLISECONDS.toNanos(25));
+    delayClientFrames(Duration.ofMillis(25));
     for (int round = 0; round < 6; round++) {
       Results results = startClosedLoad(2, 1);
       cluster.waitUntil("all results", () -> runningCount == 0);
@@ -98,6 +101,23 @@ class ContentionTest {
         assertThat(results.attemptCount).isEqualTo(2);
       }
     }
+  }
+
+  /** A machine's delay has outliers of 8 times its mean, and each one can outlast a lease. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortsFewTransactionsOfASlowClientWithOutliers(boolean isForUpdate) {
+    hasHints = isForUpdate;
+    client.getMachine().setNetworkDelayNanos(TimeUnit.MILLISECONDS.toNanos(25));
+    int retryCount = 0;
+    for (int round = 0; round < 100; round++) {
+      Results results = startClosedLoad(2, 1);
+      cluster.waitUntil("all results", () -> runningCount == 0);
+      assertThat(results.latenciesMillis).hasSize(2);
+      retryCount += results.attemptCount - 2;
+    }
+    // Without turns, each round would have a retry.
+    assertThat(retryCount).isLessThan(20);
   }
 
   @Test
@@ -178,6 +198,34 @@ class ContentionTest {
     cluster.waitUntil("all results", () -> runningCount == 0);
 
     assertThat(results.latenciesMillis).hasSize(360);
+  }
+
+  /**
+   * Adds 0.5 to 1.5 times {@code meanDelay}. A machine's delay has outliers that exceed any lease.
+   */
+  private void delayClientFrames(Duration meanDelay) {
+    Predicate<Frame> isClientFrame =
+        frame -> frame.source() == client.getMachine() || frame.target() == client.getMachine();
+    FrameRule rule = cluster.getNetwork().holdFrames(isClientFrame);
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (isClientFrame.test(frame)) {
+                long delayNanos = meanDelay.toNanos() / 2 + random.nextLong(meanDelay.toNanos());
+                cluster.getScheduler().schedule(delayNanos, () -> deliverOldestFrame(rule, frame));
+              }
+            });
+  }
+
+  /** Keeps the order of the link of {@code frame}. */
+  private static void deliverOldestFrame(FrameRule rule, Frame frame) {
+    Frame oldest =
+        rule.getHeldFrames().stream()
+            .filter(held -> held.source() == frame.source() && held.target() == frame.target())
+            .findFirst()
+            .orElseThrow();
+    rule.deliverFrames(oldest::equals);
   }
 
   /** Each client updates the hot key and a key of its own, {@code roundCount} times in a row. */

@@ -8,6 +8,7 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.network.SimulatedNetwork;
 import io.intervalkv.simulation.runtime.Machine;
@@ -134,6 +135,24 @@ class FailoverTest {
       run.advanceTime(Duration.ofMillis(703));
     }
     assertThat(run.getElectionCount()).isEqualTo(electionCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void toleratesLongerNetworkStallsAfterAShortOneButStillFailsOver(int seed) {
+    FailoverRun run = new FailoverRun(seed, LATENCY, WARM_UP);
+    List<SimulatedNode> nodes = run.cluster.getNodes();
+    run.advanceTime(Duration.ofSeconds(1));
+    long electionCount = run.getElectionCount();
+
+    stallNetwork(run, nodes.get(0), Duration.ofMillis(52));
+    run.advanceTime(Duration.ofSeconds(15));
+    stallNetwork(run, nodes.get(1), Duration.ofMillis(70));
+    run.advanceTime(Duration.ofSeconds(1));
+    assertThat(run.getElectionCount()).isEqualTo(electionCount);
+
+    pauseNode(nodes.get(2), FAULT_DURATION);
+    assertThat(run.measureMaxLatencyMillis(Duration.ofSeconds(1))).isBetween(75L, 150L);
   }
 
   @Test
@@ -278,6 +297,17 @@ class FailoverTest {
         }
       }
     }
+  }
+
+  /** Delays all frames to and from {@code node}, while its threads keep running. */
+  private static void stallNetwork(FailoverRun run, SimulatedNode node, Duration duration) {
+    Machine machine = node.getMachine();
+    FrameRule stall =
+        run.cluster
+            .getNetwork()
+            .holdFrames(frame -> frame.source().equals(machine) || frame.target().equals(machine));
+    run.advanceTime(duration);
+    stall.releaseFrames();
   }
 
   private static void pauseNode(SimulatedNode node, Duration duration) {

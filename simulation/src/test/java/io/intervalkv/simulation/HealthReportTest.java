@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status must not report more tolerated failures than the cluster survives. */
 class HealthReportTest {
@@ -105,9 +104,6 @@ class HealthReportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A leader steps down, and its shard has none for about a second",
-      withExceptions = AssertionError.class)
   void isServingWhileAllDisksAreSlow() {
     startCluster(3, 3);
     cluster

@@ -12,6 +12,7 @@ import io.intervalkv.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,6 +80,29 @@ class LargeValueFloodTest {
 
     assertThat(errors).isEmpty();
     assertThat(commitCounts).doesNotContain(0, 1);
+  }
+
+  /**
+   * The batches of a bulk load collect at its slowest node, which each repetition slows further.
+   */
+  @Test
+  void repeatsReservationsRarelyAfterALongWait() {
+    startCluster(1, /* idleSeconds= */ 0);
+    cluster.getNodes().forEach(node -> node.getMachine().setReplicationNanosPerByte(400));
+    List<Throwable> errors = new ArrayList<>();
+    int[] commitCounts =
+        new OpenLoad(cluster, Duration.ofMinutes(2), 10).startClosedLoop(300, 1, 300_000, errors);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(4));
+    long refusalCount = cluster.getServerEventCount("requests_overloaded");
+    int commitCount = IntStream.of(commitCounts).sum();
+
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(4));
+
+    // A fixed backoff causes about 4 refusals per batch and second.
+    assertThat(cluster.getServerEventCount("requests_overloaded") - refusalCount)
+        .isLessThan(2 * 300 * 4);
+    assertThat(IntStream.of(commitCounts).sum() - commitCount).isGreaterThan(80);
+    assertThat(errors).isEmpty();
   }
 
   private OpenLoad startSmallLoad(int seed, int idleSeconds) {

@@ -16,10 +16,9 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Starts transactions on three keys at a fixed rate, and counts their results. */
+/** Starts transactions on three keys, by default, at a fixed rate, and counts their results. */
 final class OpenLoad {
   private static final int KEY_COUNT = 30_000;
-  private static final int KEYS_PER_TRANSACTION = 3;
 
   /** The results of the transactions that started in one phase. */
   static final class Phase {
@@ -40,6 +39,7 @@ final class OpenLoad {
   private final RandomGenerator random;
   private final List<Key> keys;
   private int committedCount;
+  private int keysPerTransaction = 3;
 
   OpenLoad(SimulatedCluster cluster, Duration timeout) {
     this(cluster, timeout, 1);
@@ -55,6 +55,10 @@ final class OpenLoad {
     }
     random = cluster.getScheduler().createRandom();
     keys = IntStream.range(0, KEY_COUNT).mapToObj(index -> Key.of("key" + index)).toList();
+  }
+
+  void setKeysPerTransaction(int keyCount) {
+    keysPerTransaction = keyCount;
   }
 
   /**
@@ -159,7 +163,7 @@ final class OpenLoad {
   private void startTransaction(Phase phase, List<Key> eligibleKeys) {
     List<Key> selectedKeys =
         random
-            .ints(KEYS_PER_TRANSACTION, 0, eligibleKeys.size())
+            .ints(keysPerTransaction, 0, eligibleKeys.size())
             .mapToObj(eligibleKeys::get)
             .toList();
     long startNanos = cluster.getScheduler().getNowNanos();

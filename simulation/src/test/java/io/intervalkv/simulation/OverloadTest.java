@@ -138,6 +138,29 @@ class OverloadTest {
   }
 
   @Test
+  void servesALoadStepThatBeginsWithStallsOfAllDisks() {
+    assertGoodputAfterStep(/* sessionCount= */ 1, /* minMillis= */ 1, /* maxMillis= */ 120);
+  }
+
+  @Test
+  void servesALoadStepOfQuietSessionsThatBeginsWithSlowDisks() {
+    assertGoodputAfterStep(/* sessionCount= */ 10, /* minMillis= */ 25, /* maxMillis= */ 65);
+  }
+
+  /** The sessions learn their usual latency before that of the disks rises to the given range. */
+  private void assertGoodputAfterStep(int sessionCount, int minMillis, int maxMillis) {
+    cluster = startCluster(seed, ClusterConfiguration.DEFAULT.withSize(3, 12));
+    OpenLoad load = new OpenLoad(cluster, DEFAULT_TIMEOUT, sessionCount);
+    load.runPhase(300, 3);
+
+    varyDiskLatency(cluster.getScheduler().createRandom(), minMillis, maxMillis);
+    load.runPhase(BASE_RATE, 6);
+    Phase delayed = load.runPhase(BASE_RATE, 2);
+
+    assertThat(delayed.goodputCount).isGreaterThan(delayed.startedCount * 7 / 10);
+  }
+
+  @Test
   void servesOtherShardsWhileOneShardIsFlooded() {
     ClusterConfiguration defaults = ClusterConfiguration.DEFAULT;
     cluster = startCluster(seed, defaults.withSize(9, defaults.shardCount()));
@@ -229,6 +252,15 @@ class OverloadTest {
         .getNodes()
         .forEach(node -> node.getMachine().setNetworkDelayNanos(random.nextLong(12_000_000)));
     cluster.getScheduler().schedule(200_000_000, () -> varyNetworkDelays(random));
+  }
+
+  /** Draws the latency of all disks every 60 ms. One draw in ten is {@code minMillis}. */
+  private void varyDiskLatency(RandomGenerator random, int minMillis, int maxMillis) {
+    int millis = random.nextInt(10) == 0 ? minMillis : random.nextInt(minMillis, maxMillis);
+    setDiskLatency(Duration.ofMillis(millis));
+    cluster
+        .getScheduler()
+        .schedule(60_000_000, () -> varyDiskLatency(random, minMillis, maxMillis));
   }
 
   private void setDiskLatency(Duration latency) {

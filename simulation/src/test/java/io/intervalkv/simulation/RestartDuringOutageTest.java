@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One of three zones is unreachable, and a node of another one restarts. The fields name the
@@ -59,7 +61,10 @@ class RestartDuringOutageTest {
   })
   void servesAfterARestartOfEachSurvivor(int nodeCount, int replicaCount, Fault fault) {
     startCluster(nodeCount, 4, replicaCount);
-    List<SimulatedNode> lostNodes = listZone(absent);
+    restartEachSurvivor(listZone(absent), fault);
+  }
+
+  private void restartEachSurvivor(List<SimulatedNode> lostNodes, Fault fault) {
     lostNodes.forEach(SimulatedNode::cutPower);
     for (SimulatedNode node : cluster.getNodes()) {
       if (!lostNodes.contains(node)) {
@@ -85,6 +90,63 @@ class RestartDuringOutageTest {
     zone.stream().map(SimulatedNode::drainLeaderships).toList().forEach(cluster::waitForResult);
     zone.forEach(SimulatedNode::kill);
     zone.forEach(SimulatedNode::start);
+    verifyAndChangeValue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void servesAfterACleanRestartOfEachZoneWithFiveReplicas(int lostZoneIndex) {
+    startCluster(6, 6, 5);
+    listZone(cluster.getNodes().get(lostZoneIndex)).forEach(SimulatedNode::cutPower);
+    for (int offset = 1; offset <= 2; offset++) {
+      advanceTime(PROMISE_PERIOD);
+      List<SimulatedNode> zone = listZone(cluster.getNodes().get((lostZoneIndex + offset) % 3));
+      zone.stream().map(SimulatedNode::drainLeaderships).toList().forEach(cluster::waitForResult);
+      zone.forEach(SimulatedNode::kill);
+      zone.forEach(SimulatedNode::start);
+      cluster.waitUntil("the admissions", () -> zone.stream().allMatch(SimulatedNode::isRecovered));
+      verifyAndChangeValue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A process that stops after its shard has lost the majority makes no promise",
+      withExceptions = AssertionError.class)
+  void servesAfterTheNodesOfAZoneWithFiveReplicasStopInTurn() {
+    startCluster(6, 6, 5);
+    listZone(cluster.getNodes().get(0)).forEach(SimulatedNode::cutPower);
+    advanceTime(PROMISE_PERIOD);
+    List<SimulatedNode> zone = listZone(cluster.getNodes().get(1));
+    for (SimulatedNode node : zone) {
+      cluster.waitForResult(node.drainLeaderships());
+      node.kill();
+      advanceTime(Duration.ofMillis(100));
+    }
+    zone.forEach(SimulatedNode::start);
+    advanceTime(RECOVERY_LIMIT);
+    assertThat(zone).allMatch(SimulatedNode::isRecovered);
+  }
+
+  /** The only node outside a shard shares its zone with one of the three remaining members. */
+  @ParameterizedTest
+  @CsvSource({"0,SIGKILL", "1,POWER_LOSS", "2,LONG_PAUSE"})
+  void servesAfterACrashOfEachSurvivorWithFiveReplicasOnSixNodes(int lostZoneIndex, Fault fault) {
+    startCluster(6, 6, 5);
+    restartEachSurvivor(listZone(cluster.getNodes().get(lostZoneIndex)), fault);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,SIGTERM,100", "6,SIGTERM,100", "6,SIGKILL,100", "6,SIGKILL,500"})
+  void servesAfterARestartDuringOrAfterAStallOfTheWitness(
+      int nodeCount, Fault fault, int delayMillis) {
+    startOutage(nodeCount);
+    advanceTime(RECOVERY_LIMIT);
+    // An idle loop would not notice the stall.
+    verifyAndChangeValue();
+    witness.pause(Duration.ofMillis(300));
+    advanceTime(Duration.ofMillis(delayMillis));
+    restartNode(promiser, fault);
     verifyAndChangeValue();
   }
 
@@ -236,6 +298,58 @@ class RestartDuringOutageTest {
       promiser.confirmDiskAcceptingDataLoss();
     }
     verifyAndChangeValue();
+  }
+
+  /** The promiser's log still lists its witness, which has deleted its replica and cannot reply. */
+  @Test
+  void servesAfterRestartsBesideALaggingMemberWhoseWitnessHasMoved() {
+    Partition partition = startOutage(6);
+    FrameRule releases = holdTicketRequests(promiser);
+    Partition isolation = isolateNodes(List.of(promiser));
+    cluster.getNetwork().removePartition(partition);
+    verifyAndChangeValue();
+    ClusterMap map = cluster.findLatestMap().orElseThrow();
+    Request.SetNodeState drain =
+        new Request.SetNodeState(
+            witness.findMember(map).orElseThrow().nodeId(), NodeState.DRAINING);
+    cluster.waitForResult(cluster.startClient().sendMembershipRequest(map, drain, RECOVERY_LIMIT));
+    cluster.waitUntil("the drain", () -> witness.getReplicas().isEmpty());
+
+    List<SimulatedNode> otherNodes =
+        cluster.getNodes().stream().filter(node -> !node.equals(promiser)).toList();
+    otherNodes.forEach(SimulatedNode::kill);
+    releases.remove();
+    cluster.getNetwork().removePartition(isolation);
+    otherNodes.forEach(SimulatedNode::start);
+
+    cluster.waitUntilHealthy();
+    verifyAndChangeValue();
+  }
+
+  /** The survivors have equal logs, so one of them keeps yielding to the other's pre-vote. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void offersConfirmationToEachOfFiveReplicasThatWaitsForItsWitness(int firstAbsentIndex) {
+    startCluster(6, 1, 5);
+    List<SimulatedNode> outsiders = new ArrayList<>();
+    List<SimulatedNode> followers = new ArrayList<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      boolean isMember = node.getReplicas().stream().anyMatch(replica -> replica.shardId() == 1);
+      (isMember ? followers : outsiders).add(node);
+    }
+    followers.remove(cluster.findLeader(1).orElseThrow());
+    followers.get(firstAbsentIndex).cutPower();
+    Partition partition = isolateNodes(List.of(followers.get(firstAbsentIndex + 1)));
+    advanceTime(PROMISE_PERIOD);
+    cluster.findLeader(1).orElseThrow().cutPower();
+    outsiders.forEach(SimulatedNode::cutPower);
+    cluster.getNetwork().removePartition(partition);
+
+    advanceTime(RECOVERY_LIMIT);
+    followers.stream()
+        .filter(SimulatedNode::hasSuspectReplica)
+        .forEach(SimulatedNode::confirmDiskAcceptingDataLoss);
+    cluster.waitUntil("a leader", () -> cluster.findLeader(1).isPresent());
   }
 
   private void startCluster(int nodeCount, int shardCount, int replicaCount) {

@@ -170,6 +170,26 @@ class RestoreRaceTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void reportsCompletionToAnotherMachineOnlyAfterAllShardsAreUnlocked() {
+    cluster.waitForResult(beginWriting(run));
+    RestoreRun joinedRun = ToolAccess.getAccess(connect()).createRestoreRun();
+    cluster.waitForResult(joinedRun.joinWriting("backup"));
+    FrameRule unlocks =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> hasPhase(frame, Phase.COMPLETE) && frame.hasShard(2));
+    var _ = run.unlockCluster();
+    waitForFrame(unlocks);
+    restoreClient.kill();
+    unlocks.remove();
+
+    assertThat(cluster.waitForResult(joinedRun.joinWriting("backup")).phase())
+        .isEqualTo(Phase.COMPLETE);
+
+    assertThat(writeKey(database, keys.get(1))).isInstanceOf(CommitResult.Committed.class);
+  }
+
+  @Test
   void keepsRowsOfApplicationWhenUncheckedRestoreIsAbandoned() {
     FrameRule locks =
         cluster

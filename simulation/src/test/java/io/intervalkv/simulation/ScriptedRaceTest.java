@@ -124,9 +124,13 @@ class ScriptedRaceTest extends ScriptedClusterFixture {
 
     Transaction secondWriter = database.beginTransaction();
     secondWriter.put(contendedKey, VALUE);
-    long secondVersion = waitForCommitVersion(secondWriter.commitAsync());
-    assertThat(secondVersion).as("above the reader's interval").isGreaterThan(token.version());
+    CompletableFuture<CommitResult> secondResult = secondWriter.commitAsync();
+    // The session withholds that version until after the reader's recovery would have begun.
+    cluster.waitUntil(
+        "the second writer's commit", () -> database.getSessionToken().version() > token.version());
     prepares.releaseFrames();
+    long secondVersion = waitForCommitVersion(secondResult);
+    assertThat(secondVersion).as("above the reader's interval").isGreaterThan(token.version());
     assertThat(waitForCommitVersion(readerResult)).isLessThan(secondVersion);
     assertThat(cluster.waitForResult(firstResult).getStatus())
         .isEqualTo(CommitResult.Status.ABORTED);

@@ -36,7 +36,7 @@ class SimulationTest {
       longs = {
         920, 1008, 1165, 2475, 2594, 2992, 3169, 4051, 4527, 4840, 5430, 6543, 8474, 10961, 13389,
         13741, 16612, 16657, 16766, 25184, 30232, 38570, 41037, 41516, 55438, 60269, 78707, 105793,
-        111091, 111300, 148015, 152965, 401858, 470822, 1362603
+        111091, 111300, 148015, 152965, 401858, 470822, 1362603, 3300044, 3301466, 3303769
       })
   void passesSeedThatOnceFailed(long seed) {
     assertThat(Simulation.runSeed(seed, null).failure()).isNull();
@@ -166,6 +166,20 @@ class SimulationTest {
         .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
         .allMatch(result -> result.counters().containsKey("check.feed_snapshots"))
         .anyMatch(result -> result.counters().containsKey("check.feed_expiries"));
+  }
+
+  @Test
+  void passesSeedsWithExpiringRows() {
+    List<SimulationResult> results =
+        LongStream.range(0, 6)
+            .parallel()
+            .map(index -> Simulation.FIRST_EXPIRY_SEED + index * Simulation.EXPIRY_SEED_INTERVAL)
+            .mapToObj(seed -> Simulation.runSeed(seed, null))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
+        .allMatch(result -> result.counters().containsKey("check.expired_rows"));
   }
 
   @Test

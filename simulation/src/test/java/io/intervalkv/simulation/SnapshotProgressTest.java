@@ -124,6 +124,21 @@ class SnapshotProgressTest {
   }
 
   @Test
+  void keepsAReplacedDatabaseOnAFullDiskAfterTheSourceOfTheRepairIsLost() {
+    MemoryEngine engine = receiver.getDisk().engines().getFirst();
+    engine.setHasPredecessor(true);
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(receiver))
+        .forEach(SimulatedNode::cutPower);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+
+    engine.setDiskSpace(new DiskSpace(200L << 20, 1200L << 20));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+
+    assertThat(engine.hasPredecessor()).isTrue();
+  }
+
+  @Test
   void storesNoChunkUntilTheSpaceOfDeletedRangesHasReturned() {
     MemoryEngine engine = receiver.getDisk().engines().getFirst();
     engine.setReclaimingRanges(true);

@@ -9,9 +9,13 @@ import io.intervalkv.cli.CommandResult;
 import io.intervalkv.cli.Commands;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.Database;
+import io.intervalkv.gateway.GatewayServer;
+import io.intervalkv.gateway.GatewaySettings;
 import io.intervalkv.localcluster.LocalCluster;
 import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -88,6 +92,29 @@ class BenchWorkloadsTest {
     JsonObject result = runBenchmark("operations --warmup-seconds 0 --seconds 1");
     // 12 cases for each form of the Java client and for the gateway, and 8 for the command line.
     assertThat(result.getAsJsonArray("cases")).hasSize(44);
+  }
+
+  @Test
+  void verifiesContendedReservationsThroughAGateway() throws IOException {
+    try (GatewayServer gateway =
+        GatewayServer.start(
+            new GatewaySettings(
+                new NodeAddress(LoopbackPorts.HOST, 0),
+                ConnectString.parse(cluster.getConnectString()),
+                /* isListenerPlaintext= */ false,
+                /* isInsecure= */ false,
+                /* loopCount= */ 1,
+                GatewaySettings.DEFAULT_MAX_CALL_COUNT,
+                GatewaySettings.MAX_MESSAGE_BYTES))) {
+      JsonObject result =
+          runBenchmark(
+              "reservation --keys 1000 --capacity 2 --rate 100 --warmup-seconds 1 --seconds 2 --no-hints --sessions 4 --gateway %s:%d"
+                  .formatted(LoopbackPorts.HOST, gateway.getPort()));
+
+      assertThat(result.get("committed_count").getAsLong())
+          .isBetween(1L, gateway.getLoad().responseCounts().get("committed"));
+      assertThat(result.get("history_transaction_count").getAsInt()).isPositive();
+    }
   }
 
   private static CommandResult runCommand(String flags) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ToolArchitectureTest {
   @ParameterizedTest
   @CsvSource({
-    "bench, protocol transport client gateway localcluster admin history",
+    "bench, protocol scheduling transport client gateway localcluster admin history",
     "verification, protocol client gateway localcluster bench",
     "simulation, protocol raft transport storage server client history"
   })

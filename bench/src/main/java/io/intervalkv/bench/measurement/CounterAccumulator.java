@@ -21,11 +21,11 @@ final class CounterAccumulator {
         counters.getOrDefault(CounterNames.CPU_MICROS, 0L)
             < lastCounters.getOrDefault(CounterNames.CPU_MICROS, 0L);
     counters.forEach(
-        (name, value) ->
-            totals.merge(
-                name,
-                hasRestarted ? value : value - lastCounters.getOrDefault(name, 0L),
-                Long::sum));
+        (name, value) -> {
+          long increase = value - lastCounters.getOrDefault(name, 0L);
+          // A node that restarts inside its process, as after a long pause, keeps its CPU time.
+          totals.merge(name, hasRestarted || increase < 0 ? value : increase, Long::sum);
+        });
   }
 
   long getTotal(String counterName) {

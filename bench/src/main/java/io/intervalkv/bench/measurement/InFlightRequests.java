@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InFlightRequests {
   private static final int MIN_OPEN_LOOP_LIMIT = 100;
+  private static final int MAX_OPEN_LOOP_LIMIT = 50_000;
+  private static final int ARRIVAL_SECONDS = 11;
 
   private final int maxRequestCount;
   private final Semaphore permits;
@@ -26,9 +28,17 @@ public final class InFlightRequests {
     this.originNanos = Timeline.convertToNanoTime(timeline.startMillis());
   }
 
-  /** Allows one second of arrivals, which is ten times the latency limit and exceeds a failover. */
+  /**
+   * Allows the arrivals of more than a timeout, so that requests for an unavailable shard shed no
+   * others. If the heap cannot hold them, it allows those of at least one second.
+   */
   public static InFlightRequests createForOpenLoop(Timeline timeline, int requestsPerSecond) {
-    return new InFlightRequests(timeline, Math.max(MIN_OPEN_LOOP_LIMIT, requestsPerSecond));
+    return new InFlightRequests(
+        timeline,
+        Math.clamp(
+            (long) ARRIVAL_SECONDS * requestsPerSecond,
+            MIN_OPEN_LOOP_LIMIT,
+            Math.max(MAX_OPEN_LOOP_LIMIT, requestsPerSecond)));
   }
 
   public long getElapsedNanos() {

@@ -1,6 +1,7 @@
 package io.intervalkv.bench.operations;
 
-import com.google.protobuf.ByteString;
+import static io.intervalkv.bench.store.GatewayConnection.encodeKey;
+
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
@@ -22,7 +23,6 @@ import io.intervalkv.gateway.v1.Write;
 import io.intervalkv.localcluster.HeapOptions;
 import io.intervalkv.localcluster.JavaCommand;
 import io.intervalkv.localcluster.LoopbackPorts;
-import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -187,13 +187,5 @@ record GatewayInterface(Process process, ManagedChannel channel)
     return rows.stream()
         .map(row -> Optional.of(row.getData().toByteArray()).filter(_ -> row.hasData()))
         .toList();
-  }
-
-  private static io.intervalkv.gateway.v1.Key encodeKey(Key key) {
-    return io.intervalkv.gateway.v1.Key.newBuilder()
-        .setNamespace(key.getNamespace())
-        .setPartition(ByteString.copyFrom(key.getPartition()))
-        .setSort(ByteString.copyFrom(key.getSort()))
-        .build();
   }
 }

@@ -76,7 +76,16 @@ public record BenchmarkSettings(
         && cluster.connectString() != null
         && PeerDriver.findDriver(cluster.connectString()).isPresent()) {
       throw new IllegalArgumentException(
-          "--sessions, --blocking, --proxy and --idempotency-keys need an IntervalKV cluster");
+          "--sessions, --blocking, --proxy, --gateway and --idempotency-keys need an IntervalKV cluster");
+    }
+    if (sessions.gateway() != null
+        && (cluster.connectString() == null
+            || sessions.isBlocking()
+            || sessions.hasProxy()
+            || sessions.hasIdempotencyKeys()
+            || updateMode == UpdateMode.COUNTER_ADD)) {
+      throw new IllegalArgumentException(
+          "--gateway needs --connect, and excludes --blocking, --proxy, --idempotency-keys and --counters");
     }
     if (keysPerTransaction != ReservationParameters.RANDOM_KEY_COUNT) {
       checkRange(

@@ -75,9 +75,16 @@ public final class ReservationText {
             ? ""
             : " on " + settings.machine().machineCount() + " machines",
         result.countSessions(),
-        settings.sessions().isBlocking() ? "blocking" : "asynchronous",
+        describeSessions(settings.sessions()),
         settings.sessions().hasProxy() ? " through a proxy" : "");
     result.faults().events().forEach(event -> report.addLine("Fault", "%s", event));
+  }
+
+  private static String describeSessions(SessionFlags sessions) {
+    if (sessions.gateway() != null) {
+      return "gateway";
+    }
+    return sessions.isBlocking() ? "blocking" : "asynchronous";
   }
 
   private void addDiagnostics(BenchmarkResult result) {

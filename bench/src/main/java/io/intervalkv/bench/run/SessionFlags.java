@@ -3,6 +3,7 @@ package io.intervalkv.bench.run;
 import io.intervalkv.bench.machine.MachineSettings;
 import io.intervalkv.bench.store.SessionSettings;
 import io.intervalkv.protocol.ArgumentChecks;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param totalCount the sessions of all processes of all machines; null for one per process
  * @param hasProxy whether all sessions of a machine connect through one proxy process
+ * @param gateway not null if each session is a connection to this running gateway
  */
 public record SessionFlags(
     @Nullable Integer totalCount,
     boolean isBlocking,
     boolean hasProxy,
-    boolean hasIdempotencyKeys) {
-  public static final SessionFlags DEFAULT = new SessionFlags(null, false, false, false);
+    boolean hasIdempotencyKeys,
+    @Nullable NodeAddress gateway) {
+  public static final SessionFlags DEFAULT = new SessionFlags(null, false, false, false, null);
 
   private static final long MAX_COUNT_PER_MACHINE = 10_000;
 
@@ -36,6 +39,7 @@ public record SessionFlags(
     return new SessionSettings(
         totalCount == null ? 1 : (machine.computeShare(totalCount) + processIndex) / processCount,
         isBlocking,
-        hasIdempotencyKeys);
+        hasIdempotencyKeys,
+        gateway);
   }
 }

@@ -7,6 +7,7 @@ import io.intervalkv.bench.workload.IndexRange;
 import io.intervalkv.bench.workload.RequestExecutor;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.client.Database;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ public final class IntervalKvStore implements ReservationStore {
   private final String connectString;
   private final ReservationParameters parameters;
   private final List<Database> sessions;
+  private final List<GatewayConnection> gatewayConnections;
   private final SessionSettings settings;
   private final ReservationKeys keys;
   private final BulkAccess bulkAccess;
@@ -25,8 +27,17 @@ public final class IntervalKvStore implements ReservationStore {
     this.connectString = connectString;
     this.parameters = parameters;
     this.settings = settings;
+    NodeAddress gateway = settings.gateway();
     sessions =
-        Stream.generate(() -> Database.connect(connectString)).limit(settings.count()).toList();
+        Stream.generate(() -> Database.connect(connectString))
+            .limit(gateway == null ? settings.count() : 1)
+            .toList();
+    gatewayConnections =
+        gateway == null
+            ? List.of()
+            : Stream.generate(() -> new GatewayConnection(gateway))
+                .limit(settings.count())
+                .toList();
     Database database = sessions.getFirst();
     keys = new ReservationKeys(parameters, database.getClusterMap());
     bulkAccess = new BulkAccess(connectString, database, parameters);
@@ -57,6 +68,9 @@ public final class IntervalKvStore implements ReservationStore {
     ReservationClient client =
         new ReservationClient(
             sessions, parameters, keys, logOptions, settings.hasIdempotencyKeys());
+    if (!gatewayConnections.isEmpty()) {
+      return client.createGatewayExecutor(gatewayConnections);
+    }
     return settings.isBlocking() ? client::executeBlockingRequest : client;
   }
 
@@ -79,5 +93,6 @@ public final class IntervalKvStore implements ReservationStore {
   public void close() {
     bulkAccess.close();
     sessions.forEach(Database::close);
+    gatewayConnections.forEach(GatewayConnection::close);
   }
 }

@@ -24,6 +24,7 @@ import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
+import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs bookings and releases with the client library's retries. Bookings are distributed
@@ -84,14 +86,24 @@ public final class ReservationClient implements RequestExecutor {
   @Override
   public CompletableFuture<RequestResult> executeRequest(
       ReservationRequest request, AttemptObserver observer) {
-    Execution execution = new Execution(request, observer);
+    Execution execution = new Execution(request, observer, sessions.size());
     return sessions
         .get(execution.sessionIndex)
         .runTransactionForResultAsync(
             execution.createOptions(), RESULT_CODEC, execution::runAttempt)
-        .handle(
-            (result, error) ->
-                error == null ? execution.handleResult(result) : execution.handleError(error));
+        .handle(execution::handleEnd);
+  }
+
+  /** Returns an executor that uses {@code connections} in place of the sessions. */
+  RequestExecutor createGatewayExecutor(List<GatewayConnection> connections) {
+    return (request, observer) -> {
+      Execution execution = new Execution(request, observer, connections.size());
+      return connections
+          .get(execution.sessionIndex)
+          .runTransaction(
+              execution.updateKeys, execution.plainKeys, observer, execution::runGatewayAttempt)
+          .handle(execution::handleEnd);
+    };
   }
 
   /** Like {@link #executeRequest}, through the blocking API on a new virtual thread. */
@@ -99,7 +111,7 @@ public final class ReservationClient implements RequestExecutor {
       ReservationRequest request, AttemptObserver observer) {
     return CompletableFuture.supplyAsync(
         () -> {
-          Execution execution = new Execution(request, observer);
+          Execution execution = new Execution(request, observer, sessions.size());
           Database session = sessions.get(execution.sessionIndex);
           try {
             return execution.handleResult(
@@ -110,6 +122,13 @@ public final class ReservationClient implements RequestExecutor {
           }
         },
         Thread::startVirtualThread);
+  }
+
+  /** The frequent refusals have no number, and the pattern would cost more than they do. */
+  private static String describeRefusal(String message) {
+    return message.chars().anyMatch(Character::isDigit)
+        ? VARIABLE_NUMBER.matcher(message).replaceAll("N")
+        : message;
   }
 
   /** The state of one request. Only the thread that runs its attempts uses it. */
@@ -127,9 +146,9 @@ public final class ReservationClient implements RequestExecutor {
     private String transactionId = "";
     private int attemptCount;
 
-    Execution(ReservationRequest request, AttemptObserver observer) {
+    Execution(ReservationRequest request, AttemptObserver observer, int sessionCount) {
       this.request = request;
-      this.sessionIndex = request.booking().shipmentId().sequence() % sessions.size();
+      this.sessionIndex = request.booking().shipmentId().sequence() % sessionCount;
       this.isHistoryRecorded = logOptions.history().hasCheckedKey(request.booking());
       this.timer = new AttemptTimer(observer);
       int[] resourceIndexes = request.booking().resourceIndexes();
@@ -173,8 +192,17 @@ public final class ReservationClient implements RequestExecutor {
           hasReads() ? transaction.getAllVersionedForUpdate(updateKeys, plainKeys) : List.of());
     }
 
+    BodyResult runGatewayAttempt(List<VersionedValue> values, WriteBuffer writes) {
+      resetAttempt();
+      return writeRecords(writes, orderValues(values));
+    }
+
     private void beginAttempt(Transaction transaction) {
       timer.startAttempt(transaction);
+      resetAttempt();
+    }
+
+    private void resetAttempt() {
       attemptCount++;
       reads = List.of();
       transactionId = "";
@@ -188,18 +216,28 @@ public final class ReservationClient implements RequestExecutor {
      * @param values those of {@link #updateKeys}, followed by those of {@link #plainKeys}
      */
     private BodyResult bufferWrites(Transaction transaction, List<VersionedValue> values) {
-      if (parameters.hasCounters()) {
-        return request.isRelease()
-            ? releaseCounters(transaction, values.getFirst())
-            : addToCounters(transaction, -1);
+      BodyResult result;
+      if (!parameters.hasCounters()) {
+        result = writeRecords(WriteBuffer.wrapTransaction(transaction), orderValues(values));
+      } else if (request.isRelease()) {
+        result = releaseCounters(transaction, values.getFirst());
+      } else {
+        result = addToCounters(transaction, -1);
       }
+      if (result == BodyResult.WRITTEN) {
+        startCommit(transaction);
+      }
+      return result;
+    }
+
+    private List<VersionedValue> orderValues(List<VersionedValue> values) {
       List<VersionedValue> orderedValues = new ArrayList<>(values.size());
       int updateIndex = 0;
       int plainIndex = updateKeys.size();
       for (int position = 0; position < values.size(); position++) {
         orderedValues.add(values.get(isReadForUpdate(position) ? updateIndex++ : plainIndex++));
       }
-      return writeRecords(transaction, orderedValues);
+      return orderedValues;
     }
 
     private boolean isReadForUpdate(int position) {
@@ -225,10 +263,10 @@ public final class ReservationClient implements RequestExecutor {
       for (int position = 0; position < request.booking().resourceIndexes().length; position++) {
         transaction.add(readKeys.get(position), delta, 0, Long.MAX_VALUE);
       }
-      return writeShipment(transaction);
+      return writeShipment(WriteBuffer.wrapTransaction(transaction));
     }
 
-    private BodyResult writeRecords(Transaction transaction, List<VersionedValue> values) {
+    private BodyResult writeRecords(WriteBuffer writes, List<VersionedValue> values) {
       for (VersionedValue value : values) {
         if (value.value().isEmpty()) {
           return BodyResult.MISSING_KEY;
@@ -243,29 +281,30 @@ public final class ReservationClient implements RequestExecutor {
       Booking booking = request.booking();
       for (int position = 0; position < booking.resourceIndexes().length; position++) {
         if (booking.isTaken(position)) {
-          transaction.put(
+          writes.addWrite(
               readKeys.get(position),
               ReservationRecords.addCapacity(
                   getResource(values.get(position)), request.isRelease() ? 1 : -1));
         }
       }
-      return writeShipment(transaction);
+      return writeShipment(writes);
+    }
+
+    private BodyResult writeShipment(WriteBuffer writes) {
+      writes.addWrite(
+          shipmentKey,
+          request.isRelease() ? null : ReservationRecords.encodeShipment(request.booking()));
+      return BodyResult.WRITTEN;
     }
 
     /** Completes the body of an attempt, whose commit call follows at once. */
-    private BodyResult writeShipment(Transaction transaction) {
-      if (request.isRelease()) {
-        transaction.delete(shipmentKey);
-      } else {
-        transaction.put(shipmentKey, ReservationRecords.encodeShipment(request.booking()));
-      }
+    private void startCommit(Transaction transaction) {
       if (logOptions.isCommitAnnounced()) {
         transactionId = transaction.getId().toString();
         logRequest(Outcome.UNKNOWN, 0);
         logOptions.log().flush();
       }
       timer.startCommitCall();
-      return BodyResult.WRITTEN;
     }
 
     private boolean isSoldOut(List<VersionedValue> values) {
@@ -285,6 +324,10 @@ public final class ReservationClient implements RequestExecutor {
       }
     }
 
+    RequestResult handleEnd(TransactionResult<BodyResult> result, @Nullable Throwable error) {
+      return error == null ? handleResult(result) : handleError(error);
+    }
+
     RequestResult handleResult(TransactionResult<BodyResult> result) {
       return timer.addBudget(convertResult(result));
     }
@@ -292,8 +335,7 @@ public final class ReservationClient implements RequestExecutor {
     RequestResult handleError(Throwable error) {
       RequestResult result = timer.addBudget(convertError(error));
       return error instanceof DatabaseOverloadedException
-          ? result.withRefusalCause(
-              VARIABLE_NUMBER.matcher(String.valueOf(error.getMessage())).replaceAll("N"))
+          ? result.withRefusalCause(describeRefusal(String.valueOf(error.getMessage())))
           : result;
     }
 
@@ -316,7 +358,9 @@ public final class ReservationClient implements RequestExecutor {
 
     private RequestResult convertError(Throwable error) {
       String cause = error.getClass().getSimpleName();
-      if (error instanceof OutcomeUnknownException unknown) {
+      // An unsettled call has written nothing, and no other call has used its idempotency key.
+      if (error instanceof OutcomeUnknownException unknown
+          && !(error instanceof UnsettledRequestException)) {
         transactionId = unknown.getTransactionId().toString();
         logRequest(Outcome.UNKNOWN, 0);
         return new RequestResult(Status.UNKNOWN, attemptCount, cause);

@@ -14,6 +14,7 @@ import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.scheduling.RealTimeScheduler;
 import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.netty.NettyProxy;
 import io.intervalkv.transport.netty.ProxySettings;
@@ -72,7 +73,8 @@ public final class WorkerMain {
                 cluster,
                 /* isListenerPlaintext= */ true,
                 /* isInsecure= */ false,
-                ProxySettings.getDefaultLoopCount()));
+                ProxySettings.getDefaultLoopCount()),
+            RealTimeScheduler.startScheduler()::wrapThreadBody);
     Thread.ofPlatform()
         .daemon()
         .name("proxy-watchdog")

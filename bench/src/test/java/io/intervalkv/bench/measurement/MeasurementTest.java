@@ -81,6 +81,17 @@ class MeasurementTest {
     assertThat(accumulator.getTotal(CounterNames.ELECTIONS_WON)).isEqualTo(7);
   }
 
+  @Test
+  void accumulatesCountersAcrossRestartInsideProcess() {
+    CounterAccumulator accumulator = new CounterAccumulator();
+    for (long[] sample : new long[][] {{1000, 4}, {1500, 5}, {1600, 2}}) {
+      accumulator.addSample(
+          1, Map.of(CounterNames.CPU_MICROS, sample[0], CounterNames.ELECTIONS_WON, sample[1]));
+    }
+    assertThat(accumulator.getTotal(CounterNames.CPU_MICROS)).isEqualTo(600);
+    assertThat(accumulator.getTotal(CounterNames.ELECTIONS_WON)).isEqualTo(3);
+  }
+
   private static void recordCommits(
       Recorder recorder, long arrivalNanos, int commitCount, long latencyNanos) {
     for (int count = 0; count < commitCount; count++) {

@@ -28,7 +28,7 @@ public final class GetCommand implements Callable<Integer> {
     if (value == null) {
       return KeyOptions.reportAbsentKey(clientOptions, key);
     }
-    printValue(value, result.writeVersion());
+    printValue(value, result);
     if (System.out.checkError()) {
       throw new IOException("cannot write the value to stdout");
     }
@@ -36,12 +36,15 @@ public final class GetCommand implements Callable<Integer> {
   }
 
   @SuppressWarnings("SystemConsoleNull") // In JDK 25 it is null unless attached to a terminal.
-  private void printValue(Value value, long writeVersion) {
+  private void printValue(Value value, VersionedValue row) {
     if (clientOptions.isJson) {
       JsonObject fields = new JsonObject();
       fields.addProperty("found", true);
       fields.add("value", keyOptions.createJsonValue(value));
-      fields.addProperty("version", writeVersion);
+      fields.addProperty("version", row.writeVersion());
+      if (row.expiryTime() != null) {
+        fields.addProperty("expiry_time", row.expiryTime().toString());
+      }
       ClientOptions.printJson(fields);
     } else if (value instanceof Value.Bytes(byte[] bytes) && !keyOptions.isHex) {
       System.out.writeBytes(bytes);

@@ -2,12 +2,15 @@ package io.intervalkv.cli.data;
 
 import io.intervalkv.cli.ClientOptions;
 import io.intervalkv.cli.ExitCode;
+import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.TaggedValues;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,12 +34,22 @@ public final class PutCommand implements Callable<Integer> {
   @Option(names = "--counter", description = "Store V, a decimal 64-bit integer, as a counter.")
   boolean isCounter;
 
+  @Option(
+      names = "--ttl",
+      paramLabel = "SECONDS",
+      description = "Delete the row this long after the commit. Not with --counter.")
+  @Nullable Double ttlSeconds;
+
   @Mixin ClientOptions clientOptions;
 
   @Override
   public Integer call() throws IOException {
     Key key = keyOptions.createKey();
-    if (isCounter) {
+    if (ttlSeconds != null) {
+      Duration ttl = parseTtl(ttlSeconds);
+      byte[] value = readValue();
+      Commits.commitWrites(clientOptions, transaction -> transaction.put(key, value, ttl));
+    } else if (isCounter) {
       long counter = parseCounter();
       Commits.commitWrites(clientOptions, transaction -> transaction.putCounter(key, counter));
     } else {
@@ -44,6 +57,14 @@ public final class PutCommand implements Callable<Integer> {
       Commits.commitWrites(clientOptions, transaction -> transaction.put(key, value));
     }
     return ExitCode.SUCCESS;
+  }
+
+  private Duration parseTtl(double seconds) {
+    if (isCounter) {
+      throw new IllegalArgumentException("a counter cannot expire, so --ttl excludes --counter");
+    }
+    ArgumentChecks.checkRange("--ttl", seconds, 0.001, TaggedValues.MAX_TTL_MICROS / 1e6);
+    return Duration.ofMillis((long) Math.ceil(seconds * 1000));
   }
 
   private long parseCounter() {

@@ -5,6 +5,7 @@ import io.intervalkv.cli.ClientOptions;
 import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.FeedDetails;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
@@ -17,8 +18,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "feed",
-    description = "Create or delete the change feed of a namespace.",
-    subcommands = {FeedCommand.Create.class, FeedCommand.Delete.class})
+    description = "Create, list or delete change feeds.",
+    subcommands = {FeedCommand.Create.class, FeedCommand.ListFeeds.class, FeedCommand.Delete.class})
 public final class FeedCommand {
   @Command(
       name = "create",
@@ -47,6 +48,39 @@ public final class FeedCommand {
         database.getFeeds().createFeed(namespace, Duration.ofSeconds(retentionSeconds));
       }
       return printResult(clientOptions, namespace, retentionSeconds);
+    }
+  }
+
+  @Command(name = "list", sortOptions = false, description = "Print one line per feed.")
+  static final class ListFeeds implements Callable<Integer> {
+    @Mixin ClientOptions clientOptions;
+
+    @Override
+    public Integer call() {
+      try (Database database = clientOptions.connect()) {
+        database.getFeeds().listFeeds().forEach(this::printFeed);
+      }
+      return ExitCode.SUCCESS;
+    }
+
+    private void printFeed(FeedDetails feed) {
+      JsonObject fields = new JsonObject();
+      fields.addProperty("retention_seconds", feed.retention().toSeconds());
+      fields.addProperty("start_version", feed.startVersion());
+      fields.addProperty("watermark", feed.watermark());
+      fields.addProperty("size_bytes", feed.sizeBytes());
+      fields.addProperty("on_all_shards", feed.isOnAllShards());
+      if (clientOptions.isJson) {
+        fields.addProperty("namespace", feed.namespace());
+        ClientOptions.printJson(fields);
+      } else {
+        StringBuilder text =
+            new StringBuilder(FeedNamespaces.describeNamespace(feed.namespace()) + ":");
+        fields
+            .asMap()
+            .forEach((name, value) -> text.append(' ').append(name).append('=').append(value));
+        System.out.println(text);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.intervalkv.cli.monitoring;
 
 import io.intervalkv.server.metrics.LatencyHistogram;
+import io.intervalkv.transport.tls.TlsDirectory;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -11,6 +12,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The metrics of one scrape. Adds the prefix {@code intervalkv_} to each name. */
 final class MetricList {
@@ -60,6 +62,15 @@ final class MetricList {
                     .sum(histogram.getSumSeconds())
                     .build())
             .build());
+  }
+
+  void addCertificateExpiry(@Nullable TlsDirectory tls) {
+    if (tls != null) {
+      addGauge(
+          "certificate_expiry_timestamp_seconds",
+          "Earliest expiry of the process's certificate, its intermediates and its authority.",
+          (double) tls.loadCredentials().getIdentity().getExpiry().getEpochSecond());
+    }
   }
 
   MetricSnapshots createSnapshots() {

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
+import io.intervalkv.protocol.access.AccessList;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.server.runtime.NodeServer;
@@ -13,6 +14,7 @@ import io.intervalkv.transport.tls.ListenerPolicy;
 import io.intervalkv.transport.tls.ReloadingSslContext;
 import io.intervalkv.transport.tls.TlsCredentials;
 import io.intervalkv.transport.tls.TlsDirectory;
+import io.intervalkv.transport.tls.TlsIdentity;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -34,15 +36,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves {@code /health}, {@code /ready} and {@code /metrics} of one node, off its event loops. */
+/** Serves {@code /health}, {@code /ready} and {@code /metrics} of one process. */
 public final class MonitoringServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MonitoringServer.class);
   private static final String PLAIN_TEXT = "text/plain; charset=utf-8";
 
   private final HttpServer server;
   private final @Nullable TlsDirectory tls;
-  private final NodeProbe probe;
-  private final NodeCollector collector;
+  private final MonitoredService service;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
   /**
@@ -52,19 +53,30 @@ public final class MonitoringServer implements AutoCloseable {
   private @Nullable PrometheusRegistry registry;
 
   private MonitoringServer(
-      HttpServer server, NodeProbe probe, Path dataDirectory, @Nullable TlsDirectory tls) {
+      HttpServer server, MonitoredService service, @Nullable TlsDirectory tls) {
     this.server = server;
     this.tls = tls;
-    this.probe = probe;
-    this.collector = new NodeCollector(probe, dataDirectory, tls);
+    this.service = service;
+  }
+
+  public static MonitoringServer startServer(
+      NodeAddress address, NodeServer node, Path dataDirectory, @Nullable TlsDirectory tls)
+      throws IOException {
+    return startServer(
+        createHttpServer(address, tls), new NodeProbe(node::collectSnapshot), dataDirectory, tls);
+  }
+
+  public static MonitoringServer startServer(
+      NodeAddress address, MonitoredService service, @Nullable TlsDirectory tls)
+      throws IOException {
+    return startServer(createHttpServer(address, tls), service, tls);
   }
 
   /**
    * Listens with HTTPS if {@code tls} is set and {@code address} is not a loopback address, and
    * otherwise with HTTP. The caller applies the {@link ListenerPolicy}.
    */
-  public static MonitoringServer startServer(
-      NodeAddress address, NodeServer node, Path dataDirectory, @Nullable TlsDirectory tls)
+  private static HttpServer createHttpServer(NodeAddress address, @Nullable TlsDirectory tls)
       throws IOException {
     // By default the JDK's server bounds neither its connections nor the duration of an exchange.
     System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "128");
@@ -72,16 +84,20 @@ public final class MonitoringServer implements AutoCloseable {
     System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", "10");
     InetSocketAddress socketAddress =
         new InetSocketAddress(InetAddress.getByName(address.host()), address.port());
-    HttpServer server =
-        tls == null || socketAddress.getAddress().isLoopbackAddress()
-            ? HttpServer.create(socketAddress, 0)
-            : createHttpsServer(socketAddress, tls);
-    return startServer(server, new NodeProbe(node::collectSnapshot), dataDirectory, tls);
+    return tls == null || socketAddress.getAddress().isLoopbackAddress()
+        ? HttpServer.create(socketAddress, 0)
+        : createHttpsServer(socketAddress, tls);
   }
 
   static MonitoringServer startServer(
       HttpServer server, NodeProbe probe, Path dataDirectory, @Nullable TlsDirectory tls) {
-    MonitoringServer monitoring = new MonitoringServer(server, probe, dataDirectory, tls);
+    return startServer(
+        server, new MonitoredNode(probe, new NodeCollector(probe, dataDirectory, tls)), tls);
+  }
+
+  private static MonitoringServer startServer(
+      HttpServer server, MonitoredService service, @Nullable TlsDirectory tls) {
+    MonitoringServer monitoring = new MonitoringServer(server, service, tls);
     server.setExecutor(monitoring.executor);
     server.createContext("/", monitoring::handleExchange);
     server.start();
@@ -118,8 +134,8 @@ public final class MonitoringServer implements AutoCloseable {
         return;
       }
       switch (exchange.getRequestURI().getPath()) {
-        case "/health" -> sendProbeResult(exchange, probe.probeNode().error(), "healthy");
-        case "/ready" -> sendProbeResult(exchange, probe.probeNode().findReadinessError(), "ready");
+        case "/health" -> sendProbeResult(exchange, service.findHealthError(), "healthy");
+        case "/ready" -> sendProbeResult(exchange, service.findReadinessError(), "ready");
         case "/metrics" -> sendMetrics(exchange);
         default -> sendText(exchange, 404, "expected /health, /ready or /metrics");
       }
@@ -141,13 +157,16 @@ public final class MonitoringServer implements AutoCloseable {
   }
 
   private void sendMetrics(HttpExchange exchange) throws IOException {
+    if (exchange instanceof HttpsExchange) {
+      var _ = service.findReadinessError(); // This probe renews the access list.
+    }
     if (!isAuthorized(exchange)) {
       sendText(exchange, 403, "/metrics requires a certificate of this cluster");
       return;
     }
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
-    writer.write(body, collector.collectMetrics(hasCertificate(exchange, AccessRole.CLIENT)));
+    writer.write(body, service.collectMetrics(hasCertificate(exchange, AccessRole.CLIENT)));
     writer.write(body, getOrCreateRegistry().scrape());
     sendResponse(exchange, 200, writer.getContentType(), body.toByteArray());
   }
@@ -172,10 +191,13 @@ public final class MonitoringServer implements AutoCloseable {
       return false;
     }
     try {
-      return tls.loadCredentials()
-          .authenticatePeer(httpsExchange.getSSLSession())
-          .role()
-          .includesRole(requiredRole);
+      TlsIdentity peer = tls.loadCredentials().authenticatePeer(httpsExchange.getSSLSession());
+      AccessList.Entry entry = service.getAccessList().getEntry(peer.principal());
+      // Only keys need the role client, and they may be of any namespace.
+      return peer.role().includesRole(requiredRole)
+          && !entry.isRevoked()
+          && (requiredRole == AccessRole.MONITOR
+              || entry.levelsByNamespace().containsKey(AccessList.ALL_NAMESPACES));
     } catch (SSLPeerUnverifiedException | CertificateException _) {
       return false;
     }

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.message.LoopStatus;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.PinStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
+import io.intervalkv.server.metrics.LoadCounters;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.SampledLatencies;
 import io.intervalkv.server.metrics.TransactionMetrics;
@@ -61,6 +62,7 @@ final class NodeCollector {
           CounterNames.LEADERSHIP_TRANSFERS,
           "keys_overloaded",
           "requests_backlogged",
+          "requests_denied",
           "requests_not_admitted",
           "requests_overloaded",
           "slow_leader_transfers");
@@ -97,12 +99,7 @@ final class NodeCollector {
         "disk_size_bytes",
         "Size of the data directory's file system.",
         (double) directory.getTotalSpace());
-    if (tls != null) {
-      metrics.addGauge(
-          "certificate_expiry_timestamp_seconds",
-          "Earliest expiry of the node's certificate, its intermediates and its authority.",
-          (double) tls.loadCredentials().getIdentity().getExpiry().getEpochSecond());
-    }
+    metrics.addCertificateExpiry(tls);
     ClusterMap map = snapshot == null ? null : snapshot.map();
     if (snapshot != null && map != null) {
       addMap(metrics, map, snapshot.status().nodeId());
@@ -111,6 +108,10 @@ final class NodeCollector {
       addLoops(metrics, map, snapshot.status().loops());
       addTransactions(metrics, snapshot.metrics());
       addLatencyBudget(metrics, snapshot.metrics());
+      LoadCounters load = snapshot.metrics().load;
+      addLoad(metrics, "shard", load.getLoadsByShardId());
+      addLoad(metrics, "namespace", load.getLoadsByNamespace());
+      addLoad(metrics, "principal", load.getLoadsByPrincipal());
       addResources(metrics, snapshot.status());
       addDamage(metrics, snapshot.status());
       addRestoreLocks(metrics, snapshot.status());
@@ -281,6 +282,22 @@ final class NodeCollector {
         source.prepares);
     metrics.addHistogram(
         "undecided_duration_seconds", "Time from a vote to its decision.", source.decisions);
+  }
+
+  private static void addLoad(
+      MetricList metrics, String labelName, Map<?, LoadCounters.Load> loads) {
+    Map<Labels, Long> counts = new HashMap<>();
+    loads.forEach(
+        (name, load) -> {
+          Labels labels = Labels.of(labelName, name.toString());
+          counts.put(labels.add("kind", "read"), load.readCount);
+          counts.put(labels.add("kind", "write"), load.writeCount);
+          counts.put(labels.add("kind", "conflict"), load.conflictCount);
+        });
+    metrics.addCounters(
+        labelName + "_load",
+        "Keys that requests read or write, and requests that a conflict ended.",
+        counts);
   }
 
   private static void addLatencyBudget(MetricList metrics, TransactionMetrics source) {

@@ -1,5 +1,6 @@
 package io.intervalkv.cli.monitoring;
 
+import io.intervalkv.protocol.access.AccessList;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import java.time.Duration;
 import java.util.Objects;
@@ -24,6 +25,7 @@ final class NodeProbe {
 
   private final Supplier<CompletableFuture<NodeSnapshot>> source;
   private @Nullable CompletableFuture<NodeSnapshot> query;
+  private volatile AccessList accessList = AccessList.EMPTY;
 
   NodeProbe(Supplier<CompletableFuture<NodeSnapshot>> source) {
     this.source = source;
@@ -31,7 +33,11 @@ final class NodeProbe {
 
   Result probeNode() {
     try {
-      return new Result(getOrStartQuery().join(), null);
+      NodeSnapshot snapshot = getOrStartQuery().join();
+      if (snapshot.map() != null) {
+        accessList = snapshot.map().getAccessList();
+      }
+      return new Result(snapshot, null);
     } catch (CompletionException exception) {
       Throwable cause = Objects.requireNonNull(exception.getCause());
       return new Result(
@@ -40,6 +46,11 @@ final class NodeProbe {
               ? "an event loop has not answered for " + TIMEOUT.toSeconds() + " s"
               : String.valueOf(cause.getMessage()));
     }
+  }
+
+  /** Returns that of the last successful probe. */
+  AccessList getAccessList() {
+    return accessList;
   }
 
   private synchronized CompletableFuture<NodeSnapshot> getOrStartQuery() {

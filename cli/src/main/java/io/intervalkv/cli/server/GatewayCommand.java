@@ -1,10 +1,13 @@
 package io.intervalkv.cli.server;
 
 import io.intervalkv.cli.ConnectOptions;
+import io.intervalkv.cli.monitoring.MonitoredRelay;
+import io.intervalkv.cli.monitoring.MonitoringServer;
 import io.intervalkv.gateway.GatewayServer;
 import io.intervalkv.gateway.GatewaySettings;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,6 +28,7 @@ public final class GatewayCommand implements Callable<Integer> {
   String listenAddress = "127.0.0.1:7300";
 
   @Mixin ListenerOptions listenerOptions;
+  @Mixin HttpOptions httpOptions;
 
   @Option(
       names = "--loops",
@@ -41,20 +45,30 @@ public final class GatewayCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeAddress address = NodeAddress.parse(listenAddress);
+    ConnectString cluster = ConnectString.parse(connectOptions.getConnectString());
+    TlsDirectory tls = TlsDirectory.openIfPresent(cluster.tlsDirectory());
+    httpOptions.checkAddress(tls != null, listenerOptions.isInsecure);
     GatewayServer server =
         GatewayServer.start(
             new GatewaySettings(
                 address,
-                ConnectString.parse(connectOptions.getConnectString()),
+                cluster,
                 listenerOptions.isPlaintext,
                 listenerOptions.isInsecure,
                 loopCount,
                 maxCallCount,
                 GatewaySettings.getDefaultMaxBufferedBytes()));
-    return ForegroundService.runService(
-        server::close,
-        server::awaitTermination,
-        listenerOptions.parentPid,
-        () -> System.out.println(address));
+    MonitoredRelay service = MonitoredRelay.monitorGateway(server, tls);
+    try (MonitoringServer _ =
+        httpOptions.startServer(
+            address.port(),
+            httpAddress -> MonitoringServer.startServer(httpAddress, service, tls),
+            server::close)) {
+      return ForegroundService.runService(
+          server::close,
+          server::awaitTermination,
+          listenerOptions.parentPid,
+          () -> System.out.println(address));
+    }
   }
 }

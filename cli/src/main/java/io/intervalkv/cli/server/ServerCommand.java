@@ -78,7 +78,10 @@ public final class ServerCommand implements Callable<Integer> {
     System.gc();
     NodeServer server = NodeServer.start(config, listenAddress, tls, dataDirectory);
     try (MonitoringServer _ =
-        options.monitoringOptions.startServer(listenAddress, server, dataDirectory, tls)) {
+        options.monitoringOptions.httpOptions.startServer(
+            listenAddress.port(),
+            address -> MonitoringServer.startServer(address, server, dataDirectory, tls),
+            server::close)) {
       return ForegroundService.runService(
           server::close,
           server::awaitTermination,

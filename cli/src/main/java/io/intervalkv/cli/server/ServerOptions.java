@@ -162,7 +162,7 @@ final class ServerOptions {
     }
     ListenerPolicy.checkAddress(
         "--listen", NodeAddress.parse(listenAddress), tls != null, isInsecure);
-    monitoringOptions.checkAddress(tls != null, isInsecure);
+    monitoringOptions.httpOptions.checkAddress(tls != null, isInsecure);
     return tls;
   }
 

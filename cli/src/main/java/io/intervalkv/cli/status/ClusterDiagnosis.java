@@ -13,6 +13,7 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.CounterNames;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,15 +21,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Explains a {@link ClusterStatus}. The messages contain unescaped text from the nodes. */
 final class ClusterDiagnosis {
-  /** The mean delay at which a node starts to hand over its leaderships. */
-  private static final long SLOW_DELAY_MICROS = 12_000;
-
   private static final long MAX_CLOCK_OFFSET_MICROS = 1_000_000;
   private static final long MAX_PIN_AGE_MILLIS = 3_600_000;
   private static final long MAX_UNDECIDED_MILLIS = 5_000;
@@ -43,6 +42,10 @@ final class ClusterDiagnosis {
     SHARDS_STALLED(true),
     SHARDS_DEGRADED(true),
     RESTORE_LOCK(true),
+    // These three cause many of the other findings, also those that name healthy nodes.
+    LOOP_SLOW(false),
+    STORAGE_SLOW(false),
+    NODE_SILENT(false),
     NO_FAILURE_TOLERATED(false),
     FILES_DAMAGED(false),
     EMPTY_NODE_UNREACHABLE(false),
@@ -53,8 +56,6 @@ final class ClusterDiagnosis {
     PIN_OLD(false),
     CONNECTION_LIMIT(false),
     LINK_DOWN(false),
-    STORAGE_SLOW(false),
-    LOOP_SLOW(false),
     CLOCK_OFFSET(false),
     TIME_UNSYNCHRONIZED(false),
     UNDECIDED_TRANSACTIONS(false),
@@ -72,10 +73,16 @@ final class ClusterDiagnosis {
    */
   record Finding(Kind kind, @Nullable Integer nodeId, String message) {}
 
+  private static final Set<Kind> STALL_KINDS =
+      Set.of(Kind.LOOP_SLOW, Kind.STORAGE_SLOW, Kind.NODE_SILENT);
+
   private final ClusterStatus status;
   private final List<ShardHealth> shards;
   private final Set<Integer> reachableNodeIds = new HashSet<>();
   private final List<Finding> findings = new ArrayList<>();
+
+  /** For each running node that some running nodes get no answer from, those nodes. */
+  private final Map<Integer, Set<Integer>> observerIdsByNodeId = new HashMap<>();
 
   private ClusterDiagnosis(ClusterStatus status) {
     this.status = status;
@@ -83,9 +90,19 @@ final class ClusterDiagnosis {
     status.nodes().stream()
         .filter(report -> report.status() != null)
         .forEach(report -> reachableNodeIds.add(report.node().nodeId()));
+    for (NodeReport report : status.nodes()) {
+      Stream.ofNullable(report.status())
+          .flatMap(details -> details.loops().stream())
+          .flatMap(loop -> loop.unresponsiveNodeIds().stream())
+          .forEach(
+              peerId ->
+                  observerIdsByNodeId
+                      .computeIfAbsent(peerId, _ -> new TreeSet<>())
+                      .add(report.node().nodeId()));
+    }
   }
 
-  /** Returns the findings in the order of their kinds. */
+  /** Returns the findings in the order of their kinds, and then those of stalling nodes first. */
   static List<Finding> listFindings(ClusterStatus status) {
     ClusterDiagnosis diagnosis = new ClusterDiagnosis(status);
     status.nodes().forEach(diagnosis::checkNode);
@@ -93,7 +110,16 @@ final class ClusterDiagnosis {
     diagnosis.checkRestoreLock();
     diagnosis.checkPins();
     diagnosis.checkFailureTolerance();
-    return diagnosis.findings.stream().sorted(Comparator.comparing(Finding::kind)).toList();
+    List<@Nullable Integer> stallingNodeIds =
+        diagnosis.findings.stream()
+            .filter(finding -> STALL_KINDS.contains(finding.kind()))
+            .<@Nullable Integer>map(Finding::nodeId)
+            .toList();
+    return diagnosis.findings.stream()
+        .sorted(
+            Comparator.comparing(Finding::kind)
+                .thenComparing(finding -> !stallingNodeIds.contains(finding.nodeId())))
+        .toList();
   }
 
   private void checkNode(NodeReport report) {
@@ -138,7 +164,7 @@ final class ClusterDiagnosis {
         addFinding(
             Kind.FILES_DAMAGED,
             node,
-            "has damaged files, which its log names. A database is repaired once as much disk space is free as it uses, and during writes also its memtables and 48 MiB");
+            "has damaged files, which its log names. Their repair may need free disk space for the key range of a damaged table, or for the whole database after other damage");
       }
       checkLoops(node, nodeStatus.loops());
       checkConfirmation(node, nodeStatus.counters());
@@ -197,8 +223,17 @@ final class ClusterDiagnosis {
     List<Integer> peerIds =
         loops.stream()
             .flatMap(loop -> loop.unresponsiveNodeIds().stream())
-            .filter(reachableNodeIds::contains)
+            .filter(
+                peerId -> reachableNodeIds.contains(peerId) && listObserverIds(peerId).size() == 1)
             .toList();
+    List<Integer> observerIds = listObserverIds(node.nodeId());
+    if (observerIds.size() > 1) {
+      addFinding(
+          Kind.NODE_SILENT,
+          node,
+          "stalls or has broken links: it does not answer the nodes "
+              + IdList.abbreviateIds(observerIds));
+    }
     if (!peerIds.isEmpty()) {
       addFinding(
           Kind.LINK_DOWN,
@@ -209,13 +244,13 @@ final class ClusterDiagnosis {
         Kind.STORAGE_SLOW,
         node,
         loops.stream().mapToLong(LoopDetails::storageDelayMicros),
-        SLOW_DELAY_MICROS,
+        LoopDetails.SLOW_DELAY_MICROS,
         "waits %d ms for its disk on average");
     checkLimit(
         Kind.LOOP_SLOW,
         node,
         loops.stream().mapToLong(LoopDetails::threadDelayMicros),
-        SLOW_DELAY_MICROS,
+        LoopDetails.SLOW_DELAY_MICROS,
         "has an event loop that runs %d ms late on average");
     checkLimit(
         Kind.CLOCK_OFFSET,
@@ -229,6 +264,10 @@ final class ClusterDiagnosis {
           node,
           "is not synchronized with the cluster time: real-time order is in doubt, and snapshots ask all shards");
     }
+  }
+
+  private List<Integer> listObserverIds(int nodeId) {
+    return List.copyOf(observerIdsByNodeId.getOrDefault(nodeId, Set.of()));
   }
 
   private void checkResources(NodeInfo node, Map<String, Long> counters) {

@@ -7,6 +7,7 @@ import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.PermissionDeniedException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.status.ReplicaDetails;
 import io.intervalkv.client.status.RestoreDetails;
@@ -34,7 +35,7 @@ record IncompleteOperation(String operation, String path, String advice) {
       return WriteJob.listJobs(database.beginSnapshotTransaction(options)).stream()
           .map(IncompleteOperation::convertJob)
           .toList();
-    } catch (DatabaseUnavailableException exception) {
+    } catch (DatabaseUnavailableException | PermissionDeniedException _) {
       return null;
     }
   }

@@ -3,46 +3,34 @@ package io.intervalkv.cli.status;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.status.ReplicaDetails;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
- * Hides leadership transfers. Nodes answer at different times, so a shard whose leader is moving
- * may appear to have none. A real outage is still there in the next sample.
+ * Hides leadership transfers and elections. Nodes answer at different times, so a shard whose
+ * leader is moving may appear to have none. A real outage outlasts {@link #SETTLING_TIMEOUT}.
  */
 final class StatusSampler {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
-  private static final int MAX_SAMPLE_COUNT = 10;
+  private static final Duration SETTLING_TIMEOUT = Duration.ofSeconds(2);
 
   private StatusSampler() {}
 
   static ClusterStatus sampleStatus(Supplier<ClusterStatus> source) throws InterruptedException {
     ClusterStatus status = source.get();
-    Set<Integer> shardIds = findUnsettledShardIds(status);
-    for (int sampleCount = 1;
-        sampleCount < MAX_SAMPLE_COUNT && !shardIds.isEmpty();
-        sampleCount++) {
+    long deadlineNanos = System.nanoTime() + SETTLING_TIMEOUT.toNanos();
+    while (hasUnsettledShard(status) && System.nanoTime() - deadlineNanos < 0) {
       Thread.sleep(SAMPLE_INTERVAL);
-      Set<Integer> previousShardIds = shardIds;
       status = source.get();
-      shardIds = findUnsettledShardIds(status);
-      if (!Collections.disjoint(previousShardIds, shardIds)) {
-        break;
-      }
     }
     return status;
   }
 
-  private static Set<Integer> findUnsettledShardIds(ClusterStatus status) {
+  private static boolean hasUnsettledShard(ClusterStatus status) {
     return status.getShardHealth().stream()
-        .filter(
+        .anyMatch(
             shard ->
                 !shard.isServing()
-                    || shard.replicas().stream().anyMatch(StatusSampler::isUnsettled))
-        .map(ClusterStatus.ShardHealth::shardId)
-        .collect(Collectors.toSet());
+                    || shard.replicas().stream().anyMatch(StatusSampler::isUnsettled));
   }
 
   /** An election, or one late ping between two replicas, lasts for milliseconds. */

@@ -1,6 +1,7 @@
 package io.intervalkv.cli.transfer;
 
 import io.intervalkv.backup.Backup;
+import io.intervalkv.backup.ContinuousBackup;
 import io.intervalkv.backup.ObjectStore;
 import io.intervalkv.backup.TransferResult;
 import io.intervalkv.backup.TransferSettings;
@@ -26,11 +27,26 @@ public final class BackupCommand extends CopyCommand {
 
   @Mixin MachineOptions machine;
 
+  @Mixin ContinuousOptions continuous;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    continuous.checkFlags();
+    return super.call();
+  }
+
   @Override
   TransferResult copyRows(Database database, Duration pinDuration, TransferSettings settings)
       throws IOException, InterruptedException {
     TransferSettings sharedSettings = settings.withMachine(machine.createShare());
     try (ObjectStore store = ObjectStore.openStore(location)) {
+      if (continuous.isContinuous) {
+        continuous.runBackup(
+            new ContinuousBackup(database, store, sharedSettings),
+            pinDuration,
+            options.clientOptions.getConnectString());
+        throw new IllegalStateException("the continuous backup has ended without a failure");
+      }
       return Backup.createBackup(database, store, pinDuration, sharedSettings);
     }
   }

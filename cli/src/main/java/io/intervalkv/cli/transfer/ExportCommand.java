@@ -1,17 +1,25 @@
 package io.intervalkv.cli.transfer;
 
+import io.intervalkv.backup.BackupExport;
 import io.intervalkv.backup.Export;
+import io.intervalkv.backup.ObjectStore;
 import io.intervalkv.backup.TransferResult;
 import io.intervalkv.backup.TransferSettings;
 import io.intervalkv.client.Database;
+import io.intervalkv.protocol.Key;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -29,13 +37,59 @@ public final class ExportCommand extends CopyCommand {
       description = "May be repeated. Default: all that are not reserved.")
   List<String> namespaces = new ArrayList<>();
 
+  @Option(
+      names = "--from-backup",
+      paramLabel = "SOURCE",
+      description = "Read this directory or s3:// URL instead of a cluster.")
+  @Nullable String backupLocation;
+
+  @Option(
+      names = "--partition",
+      paramLabel = "KEY",
+      description = "With --from-backup: only the rows of this partition key. May be repeated.")
+  List<String> partitions = new ArrayList<>();
+
+  @Mixin SourceOptions source;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (file.toString().equals("-")) {
       throw new IllegalArgumentException(
           "FILE cannot be stdout, where an interrupted export would look complete");
     }
+    if (backupLocation != null) {
+      return options.printResult("COMPLETE", exportBackup(backupLocation));
+    }
+    if (source.timeText != null || !partitions.isEmpty()) {
+      throw new IllegalArgumentException("--at and --partition need --from-backup");
+    }
     return super.call();
+  }
+
+  private TransferResult exportBackup(String location) throws IOException, InterruptedException {
+    if (options.isResumeAllowed || options.isAbandoned) {
+      throw new IllegalArgumentException(
+          "--from-backup keeps no progress, and so excludes --resume and --abandon");
+    }
+    for (String namespace : namespaces) {
+      if (Key.of("").withNamespace(namespace).isInReservedNamespace()) {
+        throw new IllegalArgumentException("--namespace " + namespace + " is reserved");
+      }
+    }
+    Set<ByteBuffer> partitionKeys =
+        partitions.stream()
+            .map(partition -> ByteBuffer.wrap(Key.of(partition).getPartition()))
+            .collect(Collectors.toSet());
+    try (ObjectStore store = ObjectStore.openStore(location)) {
+      return BackupExport.exportRows(
+          source.createSource(store),
+          file,
+          key ->
+              (namespaces.isEmpty() || namespaces.contains(key.getNamespace()))
+                  && (partitions.isEmpty()
+                      || partitionKeys.contains(ByteBuffer.wrap(key.getPartition()))),
+          options.createSettings(/* isVerificationOnly= */ false));
+    }
   }
 
   @Override

@@ -21,7 +21,14 @@ public final class RestoreCommand extends WriteJobCommand {
       description = "The directory or s3:// URL of a backup. It is only read.")
   String location;
 
+  @Mixin SourceOptions source;
   @Mixin MachineOptions machine;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var _ = source.parseTime();
+    return super.call();
+  }
 
   @Override
   TransferResult verifyInput(TransferSettings settings) throws IOException, InterruptedException {
@@ -29,7 +36,7 @@ public final class RestoreCommand extends WriteJobCommand {
       throw new IllegalArgumentException("--verify-only excludes --machine-count");
     }
     try (ObjectStore store = ObjectStore.openStore(location)) {
-      return BackupReader.verifyBackup(store, settings);
+      return BackupReader.verifyBackup(source.createSource(store), settings);
     }
   }
 
@@ -38,7 +45,7 @@ public final class RestoreCommand extends WriteJobCommand {
       throws IOException, InterruptedException {
     TransferSettings sharedSettings = settings.withMachine(machine.createShare());
     try (ObjectStore store = ObjectStore.openStore(location)) {
-      return Restore.restoreBackup(database, store, sharedSettings);
+      return Restore.restoreBackup(database, source.createSource(store), sharedSettings);
     }
   }
 

@@ -13,13 +13,15 @@ import io.intervalkv.cli.ExitCode;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
-import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.PermissionDeniedException;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.access.AccessLevel;
 import io.intervalkv.protocol.cluster.AccessRole;
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.message.NodeStatus;
@@ -101,10 +103,10 @@ class MonitorRoleTest {
             return CompletableFuture.completedFuture(attemptCount.incrementAndGet());
           };
       assertThatThrownBy(() -> monitor.runTransaction(body))
-          .isExactlyInstanceOf(DatabaseException.class)
+          .isExactlyInstanceOf(PermissionDeniedException.class)
           .hasMessageEndingWith(denial);
       assertThatThrownBy(monitor.runTransactionAsync(body)::join)
-          .hasCauseExactlyInstanceOf(DatabaseException.class)
+          .hasCauseExactlyInstanceOf(PermissionDeniedException.class)
           .hasMessageEndingWith(denial);
       assertThat(attemptCount).hasValue(2);
     }
@@ -149,6 +151,28 @@ class MonitorRoleTest {
             .containsPattern("\nintervalkv_max_key_conflicts [1-9]")
             .doesNotContain("truck");
       }
+    }
+    assertGrantsApplyToMetrics(status.get());
+  }
+
+  private static void assertGrantsApplyToMetrics(ClusterStatus status) throws Exception {
+    ClusterMap map;
+    try (Database operator =
+        Database.connect(getConnectString(cluster, AccessRole.ADMINISTRATOR))) {
+      operator.getAdministration().setGrant("proxy", "bins", AccessLevel.WRITE);
+      map = operator.getAdministration().setRevoked("administrator", true);
+    }
+    try (MetricsEndpoints endpoints =
+            startEndpoints(new ClusterStatus(map, status.nodes(), status.pins()));
+        Database restricted = Database.connect(getConnectString(cluster, AccessRole.PROXY))) {
+      assertThat(fetchMetrics(endpoints, AccessRole.ADMINISTRATOR))
+          .contains("requires a certificate");
+      assertThat(fetchMetrics(endpoints, AccessRole.PROXY))
+          .contains("intervalkv_max_key_conflicts")
+          .doesNotContain("truck");
+      assertThat(restricted.getClusterStatus().toString())
+          .contains("LEADER")
+          .doesNotContain("truck");
     }
   }
 

@@ -129,11 +129,11 @@ class StatusTextTest {
     assertThat(ClusterDiagnosis.listFindings(createStatus()))
         .extracting(finding -> finding.message().replaceFirst(" \\(.*?\\)", ""))
         .containsExactly(
+            "node 7 has an event loop that runs 30 ms late on average",
+            "node 7 waits 40 ms for its disk on average",
             "node 200 has no replica, and is unreachable: refused",
             "node 3 is draining, and has 11 replicas left",
             "node 7 gets no answer from the running nodes 11",
-            "node 7 waits 40 ms for its disk on average",
-            "node 7 has an event loop that runs 30 ms late on average",
             "node 7 has a clock that differs from that of the cluster by 3000 ms",
             "node 7 is not synchronized with the cluster time: real-time order is in doubt, and snapshots ask all shards",
             "a replica is moving in 1 of 301 shards: 30");
@@ -201,6 +201,28 @@ class StatusTextTest {
   }
 
   @Test
+  void namesAStallingNodeBeforeItsHealthyPeers() {
+    // Its own stalls make a node miss the answers of its peers.
+    loopsByNodeId.put(7, new LoopDetails(1, false, 0, 0, 90_000, 0, 300, List.of(8)));
+    assertThat(formatLines())
+        .noneMatch(line -> line.contains("node 8"))
+        .anyMatch(line -> line.startsWith("problem: node 7 "))
+        .filteredOn(line -> line.startsWith("warning"))
+        .first()
+        .asString()
+        .contains("node 7 ", "runs 90 ms late");
+
+    LoopDetails observer = new LoopDetails(1, false, 0, 0, 0, 0, 300, List.of(9));
+    loopsByNodeId.putAll(Map.of(7, observer, 8, observer));
+    assertThat(formatLines())
+        .noneMatch(line -> line.contains("node 7") || line.contains("node 8"))
+        .filteredOn(line -> line.startsWith("warning"))
+        .first()
+        .asString()
+        .contains("node 9 ", "does not answer the nodes 7");
+  }
+
+  @Test
   void samplesAgainDuringATransferButReportsAnOutage() throws InterruptedException {
     ClusterStatus healthy = createStatus();
     rolesByNodeId.put(1, ReplicaDetails.Role.CANDIDATE);
@@ -209,7 +231,8 @@ class StatusTextTest {
         .isSameAs(healthy);
     assertThat(
             StatusSampler.sampleStatus(List.of(leaderless, leaderless, healthy).iterator()::next))
-        .isSameAs(leaderless);
+        .isSameAs(healthy);
+    assertThat(StatusSampler.sampleStatus(() -> leaderless)).isSameAs(leaderless);
   }
 
   private List<String> formatLines() {

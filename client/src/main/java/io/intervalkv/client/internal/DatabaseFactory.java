@@ -10,6 +10,7 @@ import io.intervalkv.client.internal.future.ClientFuture;
 import io.intervalkv.client.internal.future.FutureRuntime;
 import io.intervalkv.client.internal.future.Futures;
 import io.intervalkv.client.internal.future.LoopWatchdog;
+import io.intervalkv.client.internal.future.OpenCalls;
 import io.intervalkv.client.internal.session.ErrorReportingLoop;
 import io.intervalkv.client.internal.session.LoopAccess;
 import io.intervalkv.client.internal.session.Session;
@@ -60,6 +61,8 @@ public final class DatabaseFactory {
   }
 
   private static LoopAccess createWatchedAccess(NettyEventLoop loop) {
+    OpenCalls openCalls = new OpenCalls();
+    LoopWatchdog.watchLoop(loop.getSessionLoop(), openCalls);
     return new LoopAccess(
         loop.getSessionLoop()::runUntilComplete,
         loop.getSessionLoop()::tryStartVirtualThread,
@@ -69,7 +72,7 @@ public final class DatabaseFactory {
         new FutureRuntime(
             loop::isLoopThread,
             DatabaseFactory::startTimer,
-            LoopWatchdog.watchLoop(loop.getSessionLoop())::addCall,
+            openCalls,
             loop.getSessionLoop()::runInBackground));
   }
 
@@ -86,7 +89,7 @@ public final class DatabaseFactory {
         new FutureRuntime(
             () -> Thread.currentThread().equals(loopThread),
             DatabaseFactory::startTimer,
-            (result, gate) -> {},
+            new OpenCalls(),
             Runnable::run);
     LoopAccess access =
         new LoopAccess(
@@ -100,7 +103,8 @@ public final class DatabaseFactory {
         new ErrorReportingLoop(loop, connector, error -> closeAfterError(database, error));
     openSession(
         reportingLoop, reportingLoop, access, connectString, options, database, router -> {});
-    return ClientFuture.wrapResource(runtime, /* clusterId= */ 0, database, Database::close);
+    return new ClientFuture<Database>(runtime, /* clusterId= */ 0, null, false)
+        .copyResource(database, Database::close);
   }
 
   private static void openSession(

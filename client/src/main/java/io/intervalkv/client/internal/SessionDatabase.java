@@ -20,7 +20,6 @@ import io.intervalkv.client.internal.admin.SessionAdministration;
 import io.intervalkv.client.internal.attempt.AttemptContext;
 import io.intervalkv.client.internal.commit.OutcomeQuery;
 import io.intervalkv.client.internal.feed.SessionFeeds;
-import io.intervalkv.client.internal.future.ClientFuture;
 import io.intervalkv.client.internal.future.CommitGate;
 import io.intervalkv.client.internal.future.Futures;
 import io.intervalkv.client.internal.session.Session;
@@ -173,28 +172,28 @@ final class SessionDatabase implements Database {
 
   @Override
   public CommitResult getOutcome(TransactionId id) {
-    session.checkBlockingAllowed();
-    return Futures.awaitResult(getOutcomeAsync(id));
+    return session.awaitCall(() -> submitOutcomeQuery(id));
   }
 
   @Override
   public CompletableFuture<CommitResult> getOutcomeAsync(TransactionId id) {
+    return session.wrapCall(submitOutcomeQuery(id));
+  }
+
+  private CompletableFuture<CommitResult> submitOutcomeQuery(TransactionId id) {
     session.checkClusterId(id.clusterId(), "transaction id");
     if (id.isPlaceholder()) {
-      return session.wrapCall(CompletableFuture.failedFuture(new OutcomeExpiredException(id)));
+      return CompletableFuture.failedFuture(new OutcomeExpiredException(id));
     }
     long deadlineNanos = session.computeDeadlineNanos();
-    CompletableFuture<CommitResult> result = new CompletableFuture<>();
-    session.submitOperation(
-        result,
-        () ->
+    return session.submitCall(
+        result ->
             OutcomeQuery.sendQuery(
                 session,
                 id,
                 deadlineNanos,
                 decision -> result.complete(OutcomeQuery.convertDecision(decision)),
                 result::completeExceptionally));
-    return session.wrapCall(result);
   }
 
   @Override
@@ -209,13 +208,12 @@ final class SessionDatabase implements Database {
   }
 
   @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // A pin that cannot be released expires.
   public CompletableFuture<PinnedSnapshot> pinSnapshotAsync(Duration duration) {
-    return ClientFuture.wrapResource(
-        session.getFutureRuntime(),
-        session.getClusterId(),
+    return session.wrapResource(
         PinCall.createPin(session, duration)
             .thenApply(token -> new PinnedSnapshotHandle(session, token, /* isCreator= */ true)),
-        PinnedSnapshot::close);
+        PinnedSnapshot::releaseAsync);
   }
 
   @Override

@@ -23,4 +23,7 @@ public record LoopDetails(
     long threadDelayMicros,
     long clockOffsetMicros,
     long timeUncertaintyMicros,
-    List<Integer> unresponsiveNodeIds) {}
+    List<Integer> unresponsiveNodeIds) {
+  /** The mean delay from which a loop or its disk counts as slow. */
+  public static final long SLOW_DELAY_MICROS = 12_000;
+}

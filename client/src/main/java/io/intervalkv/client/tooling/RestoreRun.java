@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface RestoreRun extends AutoCloseable {
   /** Holds the progress of restores and imports. A cluster with no other rows is empty. */
-  String PROGRESS_NAMESPACE = Key.RESERVED_NAMESPACE_PREFIX + "transfer";
+  String PROGRESS_NAMESPACE = Key.TRANSFER_NAMESPACE;
 
   /** Fails if {@link #beginWriting} would be refused now. Locks nothing. */
   CompletableFuture<RestoreRecord> checkCluster(String backupId, boolean isResumeAllowed);
@@ -32,7 +32,8 @@ public interface RestoreRun extends AutoCloseable {
 
   /**
    * Returns the cluster's record. In the phase {@code WRITING}, nodes then serve this session too,
-   * until the restore has another owner. Call no other step of this run.
+   * until the restore has another owner. A joined restore is returned as {@code COMPLETE} only
+   * after all shards are unlocked. Call no other step of this run.
    */
   CompletableFuture<RestoreRecord> joinWriting(String backupId);
 

@@ -1,9 +1,12 @@
 package io.intervalkv.client.tooling;
 
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The operations of a session that expose wire records, and that applications must not call. */
 public interface ToolAccess {
@@ -24,14 +27,28 @@ public interface ToolAccess {
    */
   ClusterMap startFinalization(int formatVersion);
 
+  /** Estimates the cluster time from the latest replies, in microseconds. Sends no request. */
+  long estimateClusterMicros();
+
   /** Sends no request. */
   RestoreRun createRestoreRun();
 
   /**
-   * Returns whether no leader of the data shard has answered this session for about a second. Must
-   * be called on the session's loop.
+   * Returns the refusal that a new transaction would get now, which then counts as an arrival. So a
+   * relay can refuse a request on any thread, before it has spent anything on it.
    */
-  boolean isShardUnavailable(int shardId);
+  @Nullable DatabaseOverloadedException refuseExcessCall();
+
+  /**
+   * Makes the session refuse each access to an unavailable shard while {@code capacityCheck}
+   * returns false, in place of its own bound on such calls. Must be called on the session's loop.
+   */
+  void setOutageCapacityCheck(BooleanSupplier capacityCheck);
+
+  /**
+   * Returns a random id for {@link #pinSnapshot} that the nodes attribute to this session's name.
+   */
+  long createPinId();
 
   /** Like {@link Database#pinSnapshot}, with a random, unused id that the caller has recorded. */
   PinnedSnapshot pinSnapshot(long pinId, Duration duration);

@@ -9,6 +9,7 @@ import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.internal.future.FutureRuntime;
+import io.intervalkv.client.internal.future.OpenCalls;
 import io.intervalkv.client.internal.session.LoopAccess;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.Key;
@@ -88,7 +89,7 @@ class BlockingTimeoutTest {
             new FutureRuntime(
                 () -> Thread.currentThread().equals(loopThread),
                 delayNanos -> new CompletableFuture<>(),
-                (result, gate) -> {},
+                new OpenCalls(),
                 Runnable::run));
     CompletableFuture<ShardRouter> router = new CompletableFuture<>();
     ShardRouter.connect(

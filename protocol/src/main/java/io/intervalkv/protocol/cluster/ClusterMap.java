@@ -1,5 +1,6 @@
 package io.intervalkv.protocol.cluster;
 
+import io.intervalkv.protocol.access.AccessList;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -29,6 +30,7 @@ public final class ClusterMap implements Encodable {
   private final ShardInfo metadataShard;
   private final List<ShardInfo> dataShards;
   private final FormatState format;
+  private final AccessList accessList;
   private final long[] rangeStarts;
   private final int[] dataShardIds;
   private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
@@ -74,6 +76,29 @@ public final class ClusterMap implements Encodable {
       ShardInfo metadataShard,
       List<ShardInfo> dataShards,
       FormatState format) {
+    this(
+        clusterId,
+        epoch,
+        lastNodeId,
+        removedAddresses,
+        nodes,
+        metadataShard,
+        dataShards,
+        format,
+        AccessList.EMPTY);
+  }
+
+  public ClusterMap(
+      long clusterId,
+      long epoch,
+      int lastNodeId,
+      List<NodeAddress> removedAddresses,
+      List<NodeInfo> nodes,
+      ShardInfo metadataShard,
+      List<ShardInfo> dataShards,
+      FormatState format,
+      AccessList accessList) {
+    this.accessList = accessList;
     this.format = format;
     this.clusterId = clusterId;
     this.epoch = epoch;
@@ -123,6 +148,10 @@ public final class ClusterMap implements Encodable {
 
   public FormatState getFormat() {
     return format;
+  }
+
+  public AccessList getAccessList() {
+    return accessList;
   }
 
   public int getLastNodeId() {
@@ -228,6 +257,7 @@ public final class ClusterMap implements Encodable {
     metadataShard.encode(writer);
     writer.writeList(dataShards);
     format.encode(writer);
+    accessList.encode(writer);
   }
 
   /** Encodes the map for a disk or a log, in the cluster's active format. */
@@ -251,7 +281,8 @@ public final class ClusterMap implements Encodable {
           reader.readList(NodeInfo::decode),
           ShardInfo.decode(reader),
           reader.readList(ShardInfo::decode),
-          FormatState.decode(reader));
+          FormatState.decode(reader),
+          AccessList.decode(reader));
     } catch (IllegalArgumentException exception) {
       throw new MalformedDataException("invalid cluster map: " + exception.getMessage(), exception);
     } finally {

@@ -9,17 +9,24 @@ import io.intervalkv.protocol.codec.MalformedDataException;
  * The first sender of a request. Proxies and forwarding nodes preserve it.
  *
  * @param sessionId a random number from the node or proxy that accepted the sender's socket
- * @param principal the subject of the sender's certificate, or empty without TLS
+ * @param principal the name in the sender's certificate, or empty without TLS
  * @param role {@link AccessRole#NODE} without TLS
+ * @param proxyPrincipal the name of the proxy that has passed the request on, or empty. It is not
+ *     encoded, because the node that the proxy has reached checks it.
  */
-public record RequestOrigin(long sessionId, String principal, AccessRole role)
-    implements Encodable {
+public record RequestOrigin(
+    long sessionId, String principal, AccessRole role, String proxyPrincipal) implements Encodable {
+  public RequestOrigin(long sessionId, String principal, AccessRole role) {
+    this(sessionId, principal, role, "");
+  }
+
   public static RequestOrigin createUnauthenticated(long sessionId) {
     return new RequestOrigin(sessionId, "", AccessRole.NODE);
   }
 
   /**
-   * Returns {@code asserted}, on whose behalf this origin sends, with at most this origin's role.
+   * Returns {@code asserted}, on whose behalf this origin sends, with at most this origin's role. A
+   * proxy's session without a certificate has the proxy's name.
    *
    * @throws MalformedDataException unless this origin is a node or a proxy
    */
@@ -34,9 +41,13 @@ public record RequestOrigin(long sessionId, String principal, AccessRole role)
                   "permission denied: asserting an origin requires the role proxy or node, but the certificate has the role "
                       + role);
         };
-    return maxRole.includesRole(asserted.role)
+    return role == AccessRole.NODE
         ? asserted
-        : new RequestOrigin(asserted.sessionId, asserted.principal, maxRole);
+        : new RequestOrigin(
+            asserted.sessionId,
+            asserted.principal.isEmpty() ? principal : asserted.principal,
+            maxRole.includesRole(asserted.role) ? asserted.role : maxRole,
+            principal);
   }
 
   @Override

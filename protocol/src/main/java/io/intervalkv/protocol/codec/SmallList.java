@@ -60,4 +60,15 @@ public final class SmallList<T> extends AbstractList<T> implements RandomAccess 
         ? Objects.requireNonNull(first)
         : Objects.requireNonNull(others).get(index - 1);
   }
+
+  @Override
+  public T set(int index, T element) {
+    T previous = get(index);
+    if (index == 0) {
+      first = Objects.requireNonNull(element, "element");
+    } else {
+      Objects.requireNonNull(others).set(index - 1, element);
+    }
+    return previous;
+  }
 }

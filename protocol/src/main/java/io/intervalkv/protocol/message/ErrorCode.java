@@ -44,5 +44,8 @@ public enum ErrorCode {
   FEED_NOT_FOUND,
 
   /** The shard no longer has the requested changes of its feed. */
-  FEED_EXPIRED
+  FEED_EXPIRED,
+
+  /** The sender's certificate lacks a role or a grant, or is revoked. A repetition fails too. */
+  PERMISSION_DENIED
 }

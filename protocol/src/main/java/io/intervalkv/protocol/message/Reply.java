@@ -2,6 +2,7 @@ package io.intervalkv.protocol.message;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.access.OwnedIds;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.codec.BinaryReader;
@@ -18,8 +19,14 @@ public sealed interface Reply extends Encodable {
    *
    * @param minPreferredVersion no later vote of any shard prefers a lower version, whatever the
    *     clocks show; 0 if unknown
+   * @param ownerSeed what the receiver passes to {@link OwnedIds#createId}. Behind a proxy or in a
+   *     gateway, a session does not know the name under which it acts.
    */
-  record MapReply(ClusterMap map, long minPreferredVersion) implements Reply {
+  record MapReply(ClusterMap map, long minPreferredVersion, long ownerSeed) implements Reply {
+    public MapReply(ClusterMap map, long minPreferredVersion) {
+      this(map, minPreferredVersion, OwnedIds.NO_SEED);
+    }
+
     public MapReply(ClusterMap map) {
       this(map, 0);
     }
@@ -29,6 +36,7 @@ public sealed interface Reply extends Encodable {
       writer.writeByte(0);
       map.encode(writer);
       writer.writeVarLong(minPreferredVersion);
+      writer.writeLong(ownerSeed);
     }
   }
 
@@ -124,17 +132,20 @@ public sealed interface Reply extends Encodable {
    * @param lastKey null if the page covers the whole range. Otherwise the page covers the range
    *     through this key, which may be absent; such a page may have no row.
    * @param isVersionInDoubt see {@link ReadReply}
+   * @param hasOmittedWriter whether the shard has not waited for a writer beyond {@code lastKey}. A
+   *     version that the page has selected is then not fresh for the rest of the range.
    */
   record ScanReply(
       List<ScannedRow> rows,
       @Nullable Key lastKey,
       long validFrom,
       long validThrough,
-      boolean isVersionInDoubt)
+      boolean isVersionInDoubt,
+      boolean hasOmittedWriter)
       implements Reply {
     public ScanReply(
         List<ScannedRow> rows, @Nullable Key lastKey, long validFrom, long validThrough) {
-      this(rows, lastKey, validFrom, validThrough, false);
+      this(rows, lastKey, validFrom, validThrough, false, false);
     }
 
     @Override
@@ -145,6 +156,7 @@ public sealed interface Reply extends Encodable {
       writer.writeLong(validFrom);
       writer.writeLong(validThrough);
       writer.writeBoolean(isVersionInDoubt);
+      writer.writeBoolean(hasOmittedWriter);
     }
   }
 
@@ -152,14 +164,16 @@ public sealed interface Reply extends Encodable {
    * A position in a shard's part of a change feed.
    *
    * @param feedId differs from that of each earlier feed of the shard
+   * @param checksum that of the records before {@code sequence}
    * @param minVersion the records from {@code sequence} on have each change above this version
    */
-  record FeedStart(long feedId, long sequence, long minVersion) implements Reply {
+  record FeedStart(long feedId, long sequence, int checksum, long minVersion) implements Reply {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(61);
       writer.writeLong(feedId);
       writer.writeLong(sequence);
+      writer.writeInt(checksum);
       writer.writeLong(minVersion);
     }
   }
@@ -167,18 +181,34 @@ public sealed interface Reply extends Encodable {
   /**
    * The changes of consecutive records, in the order in which the shard has installed them.
    *
+   * @param nextChecksum that of the records before {@code nextSequence}
    * @param watermark no record from {@code nextSequence} on has a change at or below this version
    * @param isAtEnd whether the shard had no further record
    */
-  record FeedPage(List<ChangedRow> changes, long nextSequence, long watermark, boolean isAtEnd)
+  record FeedPage(
+      List<ChangedRow> changes,
+      long nextSequence,
+      int nextChecksum,
+      long watermark,
+      boolean isAtEnd)
       implements Reply {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(62);
       writer.writeList(changes);
       writer.writeLong(nextSequence);
+      writer.writeInt(nextChecksum);
       writer.writeLong(watermark);
       writer.writeBoolean(isAtEnd);
+    }
+  }
+
+  /** The feeds of a shard, without the deleted ones. */
+  record FeedList(List<FeedSummary> feeds) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(63);
+      writer.writeList(feeds);
     }
   }
 
@@ -279,7 +309,7 @@ public sealed interface Reply extends Encodable {
   static Reply decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case 0 -> new MapReply(ClusterMap.decode(reader), reader.readVarLong());
+      case 0 -> new MapReply(ClusterMap.decode(reader), reader.readVarLong(), reader.readLong());
       case 1 -> new StatusReply(NodeStatus.decode(reader));
       case 2 -> {
         boolean isVersionInDoubt = reader.readBoolean();
@@ -298,6 +328,7 @@ public sealed interface Reply extends Encodable {
               reader.readNullable(Key::decode),
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong(),
+              reader.readBoolean(),
               reader.readBoolean());
       case 7 -> new PinReply(reader.readNonNegativeLong());
       case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
@@ -305,13 +336,16 @@ public sealed interface Reply extends Encodable {
           new FeedStart(
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong(),
+              reader.readInt(),
               reader.readNonNegativeLong());
       case 62 ->
           new FeedPage(
               reader.readList(ChangedRow::decode),
               reader.readNonNegativeLong(),
+              reader.readInt(),
               reader.readNonNegativeLong(),
               reader.readBoolean());
+      case 63 -> new FeedList(reader.readList(FeedSummary::decode));
       case 9 -> new ChecksumReply(reader.readNonNegativeLong(), reader.readLong());
       case 10 -> new RestoreReply(RestoreRecord.decode(reader));
       case 11 -> new StaleNonce(reader.readLong());

@@ -9,6 +9,8 @@ import io.intervalkv.protocol.codec.Encodable;
  *
  * @param serverMicros a time that the cluster time has passed, from which clients create ids. If
  *     the node has no usable time yet, its negated wall clock or 0
+ * @param unconfirmedMicros the part of {@code serverMicros} that rests on the clock of one node,
+ *     which may have jumped. Only the remainder permits the acknowledgement of a version
  * @param mapEpoch the epoch of the node's cluster map, or 0 if it has none yet
  * @param lastNodeId the highest node id that this map has assigned, or 0
  * @param admissionThreshold the lowest {@link RequestFrame#priority} that the loop asks for
@@ -17,6 +19,7 @@ import io.intervalkv.protocol.codec.Encodable;
 public record ReplyFrame(
     long requestId,
     long serverMicros,
+    long unconfirmedMicros,
     long mapEpoch,
     int lastNodeId,
     int admissionThreshold,
@@ -26,7 +29,14 @@ public record ReplyFrame(
   @Override
   public void encode(BinaryWriter writer) {
     encodeHeader(
-        writer, requestId, serverMicros, mapEpoch, lastNodeId, admissionThreshold, hasLargeBacklog);
+        writer,
+        requestId,
+        serverMicros,
+        unconfirmedMicros,
+        mapEpoch,
+        lastNodeId,
+        admissionThreshold,
+        hasLargeBacklog);
     reply.encode(writer);
   }
 
@@ -35,12 +45,14 @@ public record ReplyFrame(
       BinaryWriter writer,
       long requestId,
       long serverMicros,
+      long unconfirmedMicros,
       long mapEpoch,
       int lastNodeId,
       int admissionThreshold,
       boolean hasLargeBacklog) {
     writer.writeVarLong(requestId);
     writer.writeLong(serverMicros);
+    writer.writeVarLong(unconfirmedMicros);
     writer.writeVarLong(mapEpoch);
     writer.writeVarLong(lastNodeId);
     writer.writeVarLong(admissionThreshold);
@@ -60,6 +72,7 @@ public record ReplyFrame(
     header.readVarLong();
     header.readVarLong();
     header.readVarLong();
+    header.readVarLong();
     header.readBoolean();
     return Reply.isReadOrStateType(header.readByte());
   }
@@ -73,6 +86,7 @@ public record ReplyFrame(
         writer,
         reader.readVarLong(),
         reader.readLong(),
+        reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
         Math.max(reader.readVarInt(), minThreshold),
@@ -89,6 +103,7 @@ public record ReplyFrame(
         new ReplyFrame(
             reader.readVarLong(),
             reader.readLong(),
+            reader.readVarLong(),
             reader.readVarLong(),
             reader.readVarInt(),
             reader.readVarInt(),

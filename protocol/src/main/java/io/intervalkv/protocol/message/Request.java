@@ -9,6 +9,8 @@ import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.access.AccessLevel;
+import io.intervalkv.protocol.access.AccessList;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.Release;
@@ -245,6 +247,18 @@ public sealed interface Request extends Encodable {
   }
 
   /**
+   * Like {@link Resolve}, but changes nothing: it waits for a running validation, and a participant
+   * without a record answers {@code Forgotten}.
+   */
+  record GetVote(AttemptId id) implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(14);
+      id.encode(writer);
+    }
+  }
+
+  /**
    * Asks the home shard to resolve an attempt; answered with a {@link Reply.StateReply} that holds
    * the decision, or {@code Forgotten} if the outcome has expired.
    */
@@ -445,12 +459,26 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /** Answered with a {@link Reply.FeedList}. */
+  record ListFeeds() implements FeedRequest {
+    @Override
+    public String namespace() {
+      return FeedNamespaces.ALL;
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(63);
+    }
+  }
+
   /**
    * Reads the records of a feed from {@code sequence} on; answered with {@link Reply.FeedPage}.
    *
+   * @param checksum that of the records before {@code sequence}, as the reader has received them
    * @param targetBytes only a page of one record exceeds it
    */
-  record ReadFeed(String namespace, long feedId, long sequence, int targetBytes)
+  record ReadFeed(String namespace, long feedId, long sequence, int checksum, int targetBytes)
       implements FeedRequest {
     @Override
     public void encode(BinaryWriter writer) {
@@ -458,6 +486,7 @@ public sealed interface Request extends Encodable {
       writer.writeString(namespace);
       writer.writeLong(feedId);
       writer.writeLong(sequence);
+      writer.writeInt(checksum);
       writer.writeVarLong(targetBytes);
     }
   }
@@ -681,8 +710,61 @@ public sealed interface Request extends Encodable {
     }
   }
 
+  /**
+   * From an administrator; answered with {@link Reply.MapReply}.
+   *
+   * @see AccessList#withGrant
+   */
+  record SetGrant(String name, String namespace, AccessLevel level, long nonce)
+      implements MembershipRequest, Guarded {
+    @Override
+    public SetGrant withNonce(long newNonce) {
+      return new SetGrant(name, namespace, level, newNonce);
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(80);
+      writer.writeString(name);
+      writer.writeString(namespace);
+      writer.writeEnum(level);
+      writer.writeLong(nonce);
+    }
+  }
+
+  /** From an administrator; answered with {@link Reply.MapReply}. */
+  record SetRevocation(String name, boolean isRevoked, long nonce)
+      implements MembershipRequest, Guarded {
+    @Override
+    public SetRevocation withNonce(long newNonce) {
+      return new SetRevocation(name, isRevoked, newNonce);
+    }
+
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(81);
+      writer.writeString(name);
+      writer.writeBoolean(isRevoked);
+      writer.writeLong(nonce);
+    }
+  }
+
+  /**
+   * From a gateway, as the first frame of a connection: all later ones are those of its caller
+   * {@code name}. It has no reply.
+   */
+  record DeclareCaller(String name) implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(82);
+      writer.writeString(name);
+    }
+  }
+
   default boolean hasReply() {
-    return !(this instanceof Decide || this instanceof UpdateIntents);
+    return !(this instanceof Decide
+        || this instanceof DeclareCaller
+        || this instanceof UpdateIntents);
   }
 
   static Request decode(BinaryReader reader) {

@@ -8,6 +8,7 @@ import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.access.AccessLevel;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.Release;
@@ -68,6 +69,7 @@ final class RequestDecoder {
               reader.readLong());
       case 12 -> new Request.GetChecksum();
       case 13 -> new Request.UpdateRestore(RestoreRecord.decode(reader));
+      case 14 -> new Request.GetVote(AttemptId.decode(reader));
       case 17 ->
           new Request.Reserve(
               AttemptId.decode(reader), reader.readNonNegativeLong(), reader.readVarInt());
@@ -109,12 +111,23 @@ final class RequestDecoder {
           new Request.UpdateFeed(
               reader.readString(), reader.readNonNegativeLong(), reader.readLong());
       case 61 -> new Request.OpenFeed(reader.readString(), reader.readNonNegativeLong());
+      case 63 -> new Request.ListFeeds();
       case 62 ->
           new Request.ReadFeed(
               reader.readString(),
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong(),
+              reader.readInt(),
               reader.readVarInt());
+      case 80 ->
+          new Request.SetGrant(
+              reader.readString(),
+              reader.readString(),
+              reader.readEnum(AccessLevel.values()),
+              reader.readLong());
+      case 81 ->
+          new Request.SetRevocation(reader.readString(), reader.readBoolean(), reader.readLong());
+      case 82 -> new Request.DeclareCaller(reader.readString());
       default -> throw new MalformedDataException("unknown request type " + type);
     };
   }

@@ -63,8 +63,11 @@ public final class IterationPacer {
           Math.max(nextWriteNanos, iterationStartNanos)
               + computeIntervalNanos(writeCount, pendingRequestCount.getAsInt());
     }
-    long pauseNanos =
-        Math.min(nextWriteNanos, iterationStartNanos + POLL_INTERVAL_NANOS) - nowNanos;
-    return Math.max(0, pauseNanos - MIN_PAUSE_NANOS);
+    // The iteration of the next write reads its input first, so a poll just before it gains little.
+    long endNanos =
+        nextWriteNanos - iterationStartNanos <= 2 * POLL_INTERVAL_NANOS
+            ? nextWriteNanos
+            : iterationStartNanos + POLL_INTERVAL_NANOS;
+    return Math.max(0, endNanos - nowNanos - MIN_PAUSE_NANOS);
   }
 }

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.access.AccessLevel;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
@@ -58,8 +59,10 @@ public final class FrameGenerator {
             new Request.UpdateRestore(generateRestoreRecord()),
             new Request.ListNodes(),
             new Request.UpdateFeed("é", generateLong(), random.nextLong()),
+            new Request.ListFeeds(),
             new Request.OpenFeed("", generateLong()),
-            new Request.ReadFeed("default", generateLong(), generateLong(), generateInt()),
+            new Request.ReadFeed(
+                "default", generateLong(), generateLong(), random.nextInt(), generateInt()),
             new Request.SetNodeState(
                 generateInt(), selectConstant(NodeState.values()), random.nextLong()),
             new Request.AddNode(generateMap().getNode(1), random.nextLong()),
@@ -73,6 +76,9 @@ public final class FrameGenerator {
             new Request.RaiseLoopCount(generateInt(), generateInt()),
             new Request.ReportRelease(generateInt(), generateRelease(), generateLong()),
             new Request.FinalizeUpgrade(generateInt(), random.nextLong()),
+            new Request.SetGrant("é", "bins", AccessLevel.READ, 7),
+            new Request.SetRevocation("é", true, 7),
+            new Request.DeclareCaller("é"),
             new Request.ReportMove(generateInt(), generateLong(), random.nextBoolean()),
             new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),
             new Request.Prepare(
@@ -120,6 +126,7 @@ public final class FrameGenerator {
                 random.nextLong()),
             new Request.Decide(generateId(), generateDecision(), random.nextBoolean()),
             new Request.Resolve(generateId()),
+            new Request.GetVote(generateId()),
             new Request.Reserve(generateId(), generateLong(), generateInt()),
             new Request.GetOutcome(generateId()),
             new Request.ReportResolved(generateInt(), generateLong(), generateLong()))
@@ -168,14 +175,21 @@ public final class FrameGenerator {
                         new ScannedRow(generateKey(), generateLong(), new byte[random.nextInt(9)])),
                 random.nextBoolean() ? generateKey() : null,
                 generateLong(),
-                generateLong()),
+                generateLong(),
+                random.nextBoolean(),
+                random.nextBoolean()),
             new Reply.UndecidedReply(generateList(this::generateUndecidedVote), generateInt()),
             new Reply.VersionReply(generateLong()),
             new Reply.RestoreReply(generateRestoreRecord()),
             new Reply.PinReply(generateLong()),
             new Reply.TicketReply(
                 random.nextLong(), selectConstant(PromiseStatus.values()), random.nextLong()),
-            new Reply.FeedStart(generateLong(), generateLong(), generateLong()),
+            new Reply.FeedList(
+                generateList(
+                    () ->
+                        new FeedSummary(
+                            "é", generateLong(), generateLong(), generateLong(), generateLong()))),
+            new Reply.FeedStart(generateLong(), generateLong(), random.nextInt(), generateLong()),
             new Reply.FeedPage(
                 generateList(
                     () ->
@@ -184,6 +198,7 @@ public final class FrameGenerator {
                             generateLong(),
                             random.nextBoolean() ? null : new byte[random.nextInt(9)])),
                 generateLong(),
+                random.nextInt(),
                 generateLong(),
                 random.nextBoolean()),
             new Reply.StaleNonce(random.nextLong()),
@@ -193,6 +208,7 @@ public final class FrameGenerator {
         .map(
             reply ->
                 new ReplyFrame(
+                    generateLong(),
                     generateLong(),
                     generateLong(),
                     generateLong(),

@@ -68,8 +68,8 @@ public final class DamageMonitor {
 
   /**
    * @param areReplicasComplete tells whether all replicas have their state and have caught up
-   * @param doesRebuildLackSpace tells whether snapshots arrive on an almost full disk. Until then,
-   *     a replaced database is kept, because it may be the last copy of its rows.
+   * @param doesRebuildLackSpace tells whether the disk is almost full while each incomplete replica
+   *     has a source. Otherwise a replaced database may be the last copy of its rows.
    */
   public DamageMonitor(
       EventLoop loop,

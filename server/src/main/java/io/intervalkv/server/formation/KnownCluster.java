@@ -40,7 +40,8 @@ public record KnownCluster(FoundingRecord founding, ClusterMap map) implements E
         map.getNodes(),
         map.getMetadataShard(),
         map.getDataShards(),
-        map.getFormat());
+        map.getFormat(),
+        map.getAccessList());
   }
 
   KnownCluster withMap(ClusterMap newMap) {

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what the leaders of one event loop spend on participants that do not answer: the pending
- * requests of resolvers, and the memory of undecided votes and unsettled adds.
+ * requests of resolvers, the recoveries of live clients' votes, and the memory of undecided votes
+ * and unsettled adds.
  */
 public final class ParticipantMonitor {
   public static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -19,6 +20,12 @@ public final class ParticipantMonitor {
 
   /** The time in which a stalled leader is replaced. */
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Keeps the recovery of a dead client's vote within seconds, however slow the cluster is. */
+  private static final long MAX_ADDED_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The added delay falls by 1 s in this many seconds. */
+  private static final int DECAY_FACTOR = 2;
 
   private static final class Participant {
     int pendingCount;
@@ -36,10 +43,31 @@ public final class ParticipantMonitor {
   private long maxUndecidedBytes;
   private long undecidedBytes;
 
+  /** The delay of {@link #getAddedRecoveryDelayNanos} falls to 0 at this time. */
+  private long addedDelayEndNanos;
+
   public ParticipantMonitor(EventLoop loop, long maxUndecidedBytes) {
     this.loop = loop;
     this.localBudgetBytes = maxUndecidedBytes;
     this.maxUndecidedBytes = maxUndecidedBytes;
+    this.addedDelayEndNanos = loop.getMonotonicNanos();
+  }
+
+  /**
+   * Records that a client has decided a vote only after the usual recovery delay, and yet before
+   * any resolver. So the participants are slow, and further recoveries would only add to their
+   * load. A stalled client causes no call, because a resolver is then first. See
+   * journal/two-terabytes.md.
+   */
+  public void recordLateDecision(long voteAgeNanos) {
+    long delayNanos = Math.min(2 * voteAgeNanos, MAX_ADDED_DELAY_NANOS);
+    addedDelayEndNanos =
+        Math.max(addedDelayEndNanos, loop.getMonotonicNanos() + DECAY_FACTOR * delayNanos);
+  }
+
+  /** Returns how much later than usual a new vote is resolved, unless it blocks a request. */
+  public long getAddedRecoveryDelayNanos() {
+    return Math.max(0, addedDelayEndNanos - loop.getMonotonicNanos()) / DECAY_FACTOR;
   }
 
   /** Limits the budget to what each follower can hold for this loop. */

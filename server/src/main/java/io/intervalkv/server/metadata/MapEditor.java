@@ -121,8 +121,9 @@ final class MapEditor {
     if (request instanceof Request.ReportNodeHealth report && report.isDown()) {
       startGracePeriod(report.nodeId());
     }
-    // A late duplicate must not undo a change of state, or restart a cancelled finalization.
-    if (request instanceof Request.SetNodeState || request instanceof Request.FinalizeUpgrade) {
+    // A late duplicate must not undo an administrator's change, or restart a cancelled
+    // finalization.
+    if (request instanceof Request.Guarded && !(request instanceof Request.AddNode)) {
       nonces.recordChange(0);
     }
     waitingRequests.add(new PendingRequest(request, responder));

@@ -17,6 +17,8 @@ public final class TransactionMetrics {
   public final SampledLatencies sampledCommits = new SampledLatencies(/* slowMillis= */ 50);
   public final SampledLatencies sampledTransactions = new SampledLatencies(/* slowMillis= */ 100);
 
+  public final LoadCounters load = new LoadCounters();
+
   private final long[] rejectionCounts = new long[AbortReason.values().length];
   private long commitCount;
   private long abortCount;
@@ -35,6 +37,7 @@ public final class TransactionMetrics {
   }
 
   public void addMetrics(TransactionMetrics other) {
+    load.addCounters(other.load);
     reads.addHistogram(other.reads);
     prepares.addHistogram(other.prepares);
     decisions.addHistogram(other.decisions);

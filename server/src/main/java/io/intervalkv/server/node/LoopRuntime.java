@@ -151,8 +151,9 @@ final class LoopRuntime
             storage.getParts(),
             map,
             Endpoints.getNodeId(endpoint),
-            () -> restartCheck.getUncheckedCount() == 0 && storage.hasCompleteStates(),
-            copySpaceBudget::isExhaustedAfterChunk);
+            () ->
+                restartCheck.getUncheckedCount() == 0 && storage.listIncompleteShardIds().isEmpty(),
+            () -> copySpaceBudget.isExhaustedWithSources(storage.listIncompleteShardIds()));
     router.setMapListener(node::offerMap);
     counters.put(CounterNames.ELECTIONS_WON, new long[1]);
   }
@@ -190,6 +191,7 @@ final class LoopRuntime
     long nowNanos = loop.getMonotonicNanos();
 
     peerMonitor.getHealth().setStorageDelayNanos(storage.sampleDelayNanos());
+    peerMonitor.getHealth().setExpectedStorageNanos(storage.getExpectedDelayNanos());
     if (isOverloaded) {
       peerMonitor.getHealth().recordOverload();
     }
@@ -245,8 +247,12 @@ final class LoopRuntime
   private void routeFrame(Peer sender, PeerFrame frame) {
     // First, so that no vote or acknowledgement counts before its position is remembered.
     restartCheck.handleFrame(sender, frame);
-    if (frame instanceof PeerFrame.RaftFrame raftFrame && raftFrame.earliestMicros() > 0) {
-      node.clock.observeLowerBound(raftFrame.earliestMicros());
+    if (frame instanceof PeerFrame.RaftFrame raftFrame
+        && raftFrame.message() instanceof RaftMessage.AppendResponse) {
+      clockSampler.observeFollower(
+          Endpoints.getNodeId(sender.getEndpoint()),
+          raftFrame.earliestMicros(),
+          raftFrame.undisputedMicros());
     }
     if (frame instanceof PeerFrame.RaftFrame raftFrame
         && raftFrame.message() instanceof RaftMessage.AppendRequest) {
@@ -503,6 +509,12 @@ final class LoopRuntime
   @Override
   public long getServerMicros() {
     return clockSampler.getServerMicros();
+  }
+
+  @Override
+  public long computeUnconfirmedMicros() {
+    return clockSampler.computeUnconfirmedMicros(
+        /* hasFollowers= */ map.getDataShards().getFirst().replicas().size() > 1);
   }
 
   @Override

@@ -14,6 +14,8 @@ final class TimedExecutor implements BlockingExecutor {
   private int pendingCount;
   private long lastProgressNanos;
   private long shortestTaskNanos = Long.MAX_VALUE;
+  private long lastTaskNanos;
+  private long sustainedTaskNanos;
 
   TimedExecutor(EventLoop loop, BlockingExecutor executor) {
     this.loop = loop;
@@ -31,7 +33,10 @@ final class TimedExecutor implements BlockingExecutor {
         result -> {
           pendingCount--;
           lastProgressNanos = loop.getMonotonicNanos();
-          shortestTaskNanos = Math.min(shortestTaskNanos, lastProgressNanos - startNanos);
+          long taskNanos = lastProgressNanos - startNanos;
+          shortestTaskNanos = Math.min(shortestTaskNanos, taskNanos);
+          sustainedTaskNanos = Math.min(lastTaskNanos, taskNanos);
+          lastTaskNanos = taskNanos;
           callback.accept(result);
         });
   }
@@ -44,6 +49,11 @@ final class TimedExecutor implements BlockingExecutor {
     long delayNanos = shortestTaskNanos;
     shortestTaskNanos = Long.MAX_VALUE;
     return delayNanos == Long.MAX_VALUE ? getStallNanos() : delayNanos;
+  }
+
+  /** Returns the shorter duration of the last two tasks, which a single stall does not raise. */
+  long getSustainedTaskNanos() {
+    return sustainedTaskNanos;
   }
 
   /** Returns for how long tasks have been pending without any of them finishing. */

@@ -26,6 +26,7 @@ final class DelayEstimator {
   private long roundTripNanos;
   private long sustainedRoundTripNanos;
   private long startupAllowanceNanos;
+  private long networkTimeoutNanos;
   private long timeoutNanos;
 
   DelayEstimator(FailureDetectionSettings settings) {
@@ -41,6 +42,11 @@ final class DelayEstimator {
   /** Doubles the minimum timeout for a while, because the peer's code is not compiled yet. */
   void recordStartup() {
     startupAllowanceNanos = minTimeoutNanos;
+  }
+
+  /** See {@link NetworkStallEstimator#getMinTimeoutNanos}. */
+  void setNetworkTimeoutNanos(long newTimeoutNanos) {
+    networkTimeoutNanos = newTimeoutNanos;
   }
 
   void recordRoundTrip(long sampleNanos) {
@@ -76,9 +82,8 @@ final class DelayEstimator {
                 Math.min(
                     STALL_TAIL_MULTIPLIER * Math.min(commonStallNanos, peerStallNanos),
                     maxStallTailNanos));
-    timeoutNanos =
-        Math.min(
-            Math.max(expectedGapNanos, minTimeoutNanos + startupAllowanceNanos), maxTimeoutNanos);
+    long floorNanos = Math.max(minTimeoutNanos + startupAllowanceNanos, networkTimeoutNanos);
+    timeoutNanos = Math.min(Math.max(expectedGapNanos, floorNanos), maxTimeoutNanos);
   }
 
   long getLastRoundTripNanos() {

@@ -1,5 +1,7 @@
 package io.intervalkv.server.peer;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.function.LongSupplier;
 
 /**
@@ -78,6 +80,18 @@ public final class FailureDetector {
     hasLocalOverload = isOverloaded;
   }
 
+  /** Formats the measurements on which a campaign against the peer rests. */
+  public String formatEvidence() {
+    return "silence_ms=%d timeout_ms=%d round_trip_ms=%d disconnected=%b excluded=%b impaired=%b"
+        .formatted(
+            NANOSECONDS.toMillis(getNanosSinceLastPing()),
+            NANOSECONDS.toMillis(getElectionTimeoutNanos()),
+            NANOSECONDS.toMillis(delays.getLastRoundTripNanos()),
+            isDisconnected,
+            isExcluded,
+            hasReportedImpairment);
+  }
+
   boolean isTimedOut() {
     return getNanosSinceLastPing() > getElectionTimeoutNanos();
   }
@@ -124,11 +138,14 @@ public final class FailureDetector {
    */
   void updateExclusion(long bestRoundTripNanos, boolean isCongested) {
     isLastRoundTripSlow =
-        !hasLocalOverload && isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
+        !isCongested
+            && !hasLocalOverload
+            && isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
     boolean isImpaired =
-        (hasReportedImpairment && !isCongested)
-            || (!hasLocalOverload
-                && isLinkMuchSlower(delays.getSustainedRoundTripNanos(), bestRoundTripNanos));
+        !isCongested
+            && (hasReportedImpairment
+                || (!hasLocalOverload
+                    && isLinkMuchSlower(delays.getSustainedRoundTripNanos(), bestRoundTripNanos)));
     isExcluded = isImpaired && recentExclusionNanos < settings.getMaxExclusionNanos();
     if (isExcluded) {
       recentExclusionNanos += tickNanos;

@@ -12,8 +12,12 @@ import java.util.concurrent.TimeUnit;
  * its peers. All loops decide on the same {@link View}, so their shards move together. Thread-safe.
  */
 public final class HealthMonitor {
-  /** The health of this node and of its peers, by node id. */
-  public record View(long number, Map<Integer, NodeHealth> healthByNodeId) {}
+  /**
+   * The health of this node and of its peers, by node id.
+   *
+   * @param ownDelayMicros see {@link OwnDelayEstimator}
+   */
+  public record View(long number, Map<Integer, NodeHealth> healthByNodeId, long ownDelayMicros) {}
 
   /** See {@link LoopSampler}. */
   record LoopSample(long storageNanos, long roundTripNanos, LoopLoad.Sample load) {}
@@ -23,9 +27,10 @@ public final class HealthMonitor {
   private final SaturationTracker saturation;
   private final Map<Integer, LoopSample> samplesByEndpoint = new TreeMap<>();
   private final Map<Integer, NodeHealth> healthByNodeId = new HashMap<>();
+  private final OwnDelayEstimator ownDelay = new OwnDelayEstimator();
   private long nextViewNanos = Long.MIN_VALUE;
   private volatile NodeHealth localHealth = NodeHealth.UNKNOWN;
-  private volatile View view = new View(0, Map.of());
+  private volatile View view = new View(0, Map.of(), 0);
 
   public HealthMonitor(FailureDetectionSettings settings, SchedulingProbe probe) {
     this.settings = settings.leadership();
@@ -41,6 +46,14 @@ public final class HealthMonitor {
     return view;
   }
 
+  /** Reports that a shard leaves this node because another one is healthier. */
+  public synchronized void recordHealthTransfer(long nowNanos) {
+    // A machine with cores for several loops has a small own delay, which NodeHealth discounts.
+    if (samplesByEndpoint.size() == 1) {
+      ownDelay.recordTransfer(localHealth.getDelayMicros(), nowNanos);
+    }
+  }
+
   SchedulingSampler getSchedulingSampler() {
     return scheduling;
   }
@@ -51,6 +64,7 @@ public final class HealthMonitor {
     samplesByEndpoint.put(endpoint, newSample);
     boolean wasSaturated = localHealth.isSaturated();
     localHealth = computeLocalHealth(newSample, nowNanos);
+    ownDelay.recordDelay(localHealth.getDelayMicros(), nowNanos);
     healthByNodeId.put(Endpoints.getNodeId(endpoint), localHealth);
     for (Peer peer : peers) {
       int nodeId = Endpoints.getNodeId(peer.getEndpoint());
@@ -60,7 +74,9 @@ public final class HealthMonitor {
     }
     if (nowNanos >= nextViewNanos || (localHealth.isSaturated() && !wasSaturated)) {
       nextViewNanos = settings.computeNextDecisionNanos(nowNanos);
-      view = new View(view.number + 1, Map.copyOf(healthByNodeId));
+      view =
+          new View(
+              view.number + 1, Map.copyOf(healthByNodeId), ownDelay.getEstimateMicros(nowNanos));
     }
   }
 
@@ -84,6 +100,7 @@ public final class HealthMonitor {
     return new NodeHealth(
         toMicros(scheduling.getRecentMeanNanos()),
         toMicros(scheduling.getLongTermMeanNanos()),
+        scheduling.getWakeupCost().getCostNanos(leaderCount > 0),
         toMicros(storageNanos),
         toMicros(roundTripNanos),
         (int) Math.round(100 * utilization),

@@ -18,7 +18,7 @@ public final class LoopHealth {
   /** A single stall of any length is no reason for a transfer, because it has ended by then. */
   private static final long MAX_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final long DRAINING_DELAY_NANOS = TimeUnit.HOURS.toNanos(1);
+  static final long DRAINING_DELAY_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final double MEAN_TIME_CONSTANT_NANOS = 320e6;
 
   /** With this, two consecutive stalls of 50 ms make a loop slow, and one does not. */
@@ -30,6 +30,7 @@ public final class LoopHealth {
   private final long tickNanos;
   private final LoopLoad load = new LoopLoad();
   private long storageDelayNanos;
+  private long expectedStorageNanos;
   private double meanStorageNanos;
   private double meanLatenessNanos;
   private double meanStallNanos;
@@ -45,6 +46,14 @@ public final class LoopHealth {
   /** Sets the sample for the next tick. */
   public void setStorageDelayNanos(long sampleNanos) {
     storageDelayNanos = sampleNanos;
+  }
+
+  /**
+   * Sets a lower bound of the peak. The mean delay of a slow disk falls between its syncs, and the
+   * loop would then attract leadership from an equally slow one that is syncing.
+   */
+  public void setExpectedStorageNanos(long expectedNanos) {
+    expectedStorageNanos = Math.min(expectedNanos, MAX_SAMPLE_NANOS);
   }
 
   /**
@@ -131,7 +140,7 @@ public final class LoopHealth {
 
   /** Returns the highest delay of the last seconds. */
   public long getPeakDelayNanos() {
-    return peakDelayNanos;
+    return Math.max(peakDelayNanos, expectedStorageNanos);
   }
 
   /** Returns whether a leader should move to a peer with the given peak delay. */
@@ -141,6 +150,6 @@ public final class LoopHealth {
 
   /** Returns whether a peer with the given peak delay is far from handing leadership back. */
   public boolean isComparable(long peerPeakDelayNanos) {
-    return !isDraining && !settings.isMuchSlower(2 * peerPeakDelayNanos, peakDelayNanos);
+    return !isDraining && !settings.isMuchSlower(2 * peerPeakDelayNanos, getPeakDelayNanos());
   }
 }

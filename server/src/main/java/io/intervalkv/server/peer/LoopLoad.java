@@ -5,23 +5,25 @@ import java.util.concurrent.TimeUnit;
 
 /** The leaderships, the CPU utilization and the request queue of one loop. */
 public final class LoopLoad {
-  private static final double UTILIZATION_TIME_CONSTANT_NANOS = 1e9;
+  static final double UTILIZATION_TIME_CONSTANT_NANOS = 1e9;
 
-  /**
-   * A stall of the host, of the clients or of another shard is followed by a burst. The time
-   * without work before it keeps the mean over this time below {@link #MIN_OVERLOAD_CPU_SHARE}.
-   */
+  /** With this, a load step is recognized within about 100 ms. */
   private static final double RECENT_TIME_CONSTANT_NANOS = 40e6;
 
   private static final double MIN_OVERLOAD_CPU_SHARE = 0.9;
+
+  /** Applies without a growing queue, because sessions can hold the backlog themselves. */
+  private static final double MIN_SATURATED_CPU_SHARE = 0.95;
 
   /** Entries that queue on all links for this long show that the links are the bottleneck. */
   private static final long MIN_CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long OVERLOAD_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private final BurstDetector bursts = new BurstDetector();
   private int leaderCount;
   private int replicaCount;
+  private int tickRequestCount;
   private long servedRequestCount;
   private long lastTickNanos;
   private long lastCpuNanos;
@@ -51,7 +53,7 @@ public final class LoopLoad {
   public void recordReplica(boolean isLeader, int requestCount) {
     replicaCount++;
     leaderCount += isLeader ? 1 : 0;
-    servedRequestCount += isLeader ? requestCount : 0;
+    tickRequestCount += isLeader ? requestCount : 0;
   }
 
   /** Returns whether requests have recently arrived faster than the loop can serve them. */
@@ -85,14 +87,17 @@ public final class LoopLoad {
     recentCpuShare +=
         LoopHealth.computeWeight(elapsedNanos, RECENT_TIME_CONSTANT_NANOS)
             * (cpuShare - recentCpuShare);
+    bursts.recordTick(elapsedNanos, leaderCount > 0, tickRequestCount, cpuShare);
+    servedRequestCount += tickRequestCount;
     // One long tick, such as a stall, is not enough.
     long stepNanos = Math.min(elapsedNanos, MIN_CONGESTION_NANOS / 10);
     congestionNanos =
         Math.clamp(
             congestionNanos + (isCongested ? stepNanos : -stepNanos), 0, MIN_CONGESTION_NANOS);
+    boolean isCpuExhausted =
+        recentCpuShare > (isQueueGrowing ? MIN_OVERLOAD_CPU_SHARE : MIN_SATURATED_CPU_SHARE);
     boolean isOverloaded =
-        (isQueueGrowing && recentCpuShare > MIN_OVERLOAD_CPU_SHARE)
-            || congestionNanos == MIN_CONGESTION_NANOS;
+        (isCpuExhausted && bursts.hasLoadRisen()) || congestionNanos == MIN_CONGESTION_NANOS;
     if (isOverloaded) {
       overloadExpiryNanos = nowNanos + OVERLOAD_MEMORY_NANOS;
     }
@@ -101,6 +106,7 @@ public final class LoopLoad {
         new Sample(leaderCount, replicaCount, servedRequestCount, isOverloaded, getUtilization());
     leaderCount = 0;
     replicaCount = 0;
+    tickRequestCount = 0;
     isQueueGrowing = false;
     return sample;
   }

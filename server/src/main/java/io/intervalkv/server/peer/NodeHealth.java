@@ -9,6 +9,7 @@ import io.intervalkv.protocol.codec.Encodable;
  *
  * @param schedulingMicros the mean delay with which a sleeping thread has woken up recently
  * @param longTermSchedulingMicros the same over a longer period
+ * @param wakeupCostNanos see {@link WakeupCostEstimator}
  * @param storageMicros see {@link LoopHealth#getMeanStorageNanos}
  * @param roundTripMicros the round trip to the nearest peer, without queueing
  * @param utilizationPercent the highest {@link LoopLoad#getUtilization} of its loops
@@ -19,6 +20,7 @@ import io.intervalkv.protocol.codec.Encodable;
 public record NodeHealth(
     int schedulingMicros,
     int longTermSchedulingMicros,
+    int wakeupCostNanos,
     int storageMicros,
     int roundTripMicros,
     int utilizationPercent,
@@ -35,27 +37,34 @@ public record NodeHealth(
    */
   private static final long MICROS_PER_UTILIZATION_PERCENT = 25;
 
-  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0, 0, 0, 0, false, false);
+  static final NodeHealth UNKNOWN = new NodeHealth(0, 0, 0, 0, 0, 0, 0, false, false);
 
   /** Returns the delay that the node adds to a request if it leads now. */
   public long getDelayMicros() {
-    return computeDelayMicros(schedulingMicros);
+    return computeDelayMicros(schedulingMicros, utilizationPercent);
   }
 
   /** Returns the delay to expect of a successor. A short interval without stalls does not count. */
   public long getExpectedDelayMicros() {
-    return computeDelayMicros(Math.max(schedulingMicros, longTermSchedulingMicros));
+    return computeExpectedDelayMicros(utilizationPercent);
   }
 
-  private long computeDelayMicros(long wakeupMicros) {
+  /** Like {@link #getExpectedDelayMicros}, but with the discount for another utilization. */
+  public long computeExpectedDelayMicros(int discountedPercent) {
+    return computeDelayMicros(
+        Math.max(schedulingMicros, longTermSchedulingMicros), discountedPercent);
+  }
+
+  private long computeDelayMicros(long wakeupMicros, int discountedPercent) {
     long measuredMicros = WAKEUPS_PER_REQUEST * wakeupMicros + storageMicros + roundTripMicros;
-    return Math.max(0, measuredMicros - MICROS_PER_UTILIZATION_PERCENT * utilizationPercent);
+    return Math.max(0, measuredMicros - MICROS_PER_UTILIZATION_PERCENT * discountedPercent);
   }
 
   @Override
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(schedulingMicros);
     writer.writeVarLong(longTermSchedulingMicros);
+    writer.writeVarLong(wakeupCostNanos);
     writer.writeVarLong(storageMicros);
     writer.writeVarLong(roundTripMicros);
     writer.writeVarLong(utilizationPercent);
@@ -72,16 +81,18 @@ public record NodeHealth(
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readVarInt(),
+        reader.readVarInt(),
         reader.readBoolean(),
         reader.readBoolean());
   }
 
   @Override
   public String toString() {
-    return "scheduling_us=%d long_term_scheduling_us=%d storage_us=%d round_trip_us=%d utilization_percent=%d leader_percent=%d saturated=%b warm=%b"
+    return "scheduling_us=%d long_term_scheduling_us=%d wakeup_cpu_ns=%d storage_us=%d round_trip_us=%d utilization_percent=%d leader_percent=%d saturated=%b warm=%b"
         .formatted(
             schedulingMicros,
             longTermSchedulingMicros,
+            wakeupCostNanos,
             storageMicros,
             roundTripMicros,
             utilizationPercent,

@@ -250,6 +250,11 @@ public final class Peer {
             detector.getDelays().getSustainedRoundTripNanos());
   }
 
+  /** Returns whether the peer has announced that it stops. */
+  public boolean isDraining() {
+    return peakDelayNanos >= LoopHealth.DRAINING_DELAY_NANOS;
+  }
+
   public NodeHealth getNodeHealth() {
     return nodeHealth;
   }
@@ -301,6 +306,7 @@ public final class Peer {
 
   /** Sends a ping and maintains the connections. */
   void tick(long nowNanos, double decay) {
+    detector.getDelays().setNetworkTimeoutNanos(monitor.getNetworkStalls().getMinTimeoutNanos());
     detector.tick(monitor.getCommonStallNanos(), decay);
     if (!isResponsive()
         || isPortBlocked()
@@ -370,6 +376,10 @@ public final class Peer {
     replicationProbe.handleEcho(
         ping.replicationEchoNanos(),
         Math.min(detector.getNanosSinceLastPing(), settings.tickInterval().toNanos()));
+    if (ping.incarnation() == incarnation) {
+      long sendIntervalNanos = ping.sentNanos() - lastPingSentNanos;
+      monitor.getNetworkStalls().recordStall(detector.getNanosSinceLastPing() - sendIntervalNanos);
+    }
     detector.recordPing(ping, ping.incarnation() != incarnation);
     incarnation = ping.incarnation();
     lastPingSentNanos = ping.sentNanos();

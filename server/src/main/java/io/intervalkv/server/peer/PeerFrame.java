@@ -109,9 +109,15 @@ public sealed interface PeerFrame extends Encodable {
    * @param senderPosition covers the votes and entries that {@code message} reports as durable
    * @param earliestMicros the sender's lower bound of the cluster time if {@code message}
    *     acknowledges entries, or 0
+   * @param undisputedMicros the part of {@code earliestMicros} that no jump of another node's clock
+   *     can have caused, or 0 if the sender cannot tell
    */
   record RaftFrame(
-      int shardId, DurablePosition senderPosition, long earliestMicros, RaftMessage message)
+      int shardId,
+      DurablePosition senderPosition,
+      long earliestMicros,
+      long undisputedMicros,
+      RaftMessage message)
       implements ShardFrame {
     @Override
     public void encode(BinaryWriter writer) {
@@ -119,7 +125,21 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeVarLong(shardId);
       senderPosition.encode(writer);
       writer.writeVarLong(earliestMicros);
+      writer.writeVarLong(earliestMicros - undisputedMicros);
       RaftMessageCodec.encodeMessage(message, writer);
+    }
+
+    private static RaftFrame decode(BinaryReader reader) {
+      int shardId = reader.readVarInt();
+      DurablePosition position = DurablePosition.decode(reader);
+      long earliestMicros = reader.readVarLong();
+      long undisputedMicros = earliestMicros - reader.readVarLong();
+      return new RaftFrame(
+          shardId,
+          position,
+          earliestMicros,
+          undisputedMicros,
+          RaftMessageCodec.decodeMessage(reader));
     }
   }
 
@@ -340,12 +360,7 @@ public sealed interface PeerFrame extends Encodable {
                   NodeHealth.decode(reader),
                   PingCounts.decode(reader),
                   reader.readVarLong());
-          case 1 ->
-              new RaftFrame(
-                  reader.readVarInt(),
-                  DurablePosition.decode(reader),
-                  reader.readVarLong(),
-                  RaftMessageCodec.decodeMessage(reader));
+          case 1 -> RaftFrame.decode(reader);
           case 3 ->
               new RepairRequest(
                   reader.readVarInt(),

@@ -15,11 +15,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The peers of one loop: their connections and their round trips. */
 public final class PeerMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
+  private static final long STALL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** A congestion counts this long, because admission empties the queues from time to time. */
   private static final long CONGESTION_NANOS = 1_000_000_000;
 
@@ -35,6 +41,7 @@ public final class PeerMonitor {
   private final LoopHealth health;
   private final HealthMonitor healthMonitor;
   private final StallEstimator localStalls = new StallEstimator();
+  private final NetworkStallEstimator networkStalls = new NetworkStallEstimator();
   private final TickTimer tickTimer;
   private final long tickNanos;
   private ClusterMap map;
@@ -48,6 +55,7 @@ public final class PeerMonitor {
   private long lastTickCpuNanos;
   private long runningNanosAtTick;
   private long commonStallNanos;
+  private long nextStallLogNanos = Long.MIN_VALUE;
   private long roundTripNanos;
   private long bestRoundTripNanos = Long.MAX_VALUE;
   private boolean isReplicationThrottled;
@@ -173,6 +181,7 @@ public final class PeerMonitor {
   public void tick(long nowNanos) {
     double decay = settings.computeDecay(nowNanos - lastTickNanos);
     localStalls.applyDecay(decay);
+    networkStalls.applyDecay(decay);
     updateDelays(nowNanos);
     long[] roundTripsNanos = new long[activePeers.size()];
     int responsiveCount = 0;
@@ -203,6 +212,15 @@ public final class PeerMonitor {
     long cpuNanos = loop.getCpuNanos();
     long offCpuNanos = Math.max(0, elapsedNanos - (cpuNanos - lastTickCpuNanos));
     lastTickCpuNanos = cpuNanos;
+    if (latenessNanos > settings.minElectionTimeout().toNanos() * 3 / 4
+        && nowNanos >= nextStallLogNanos) {
+      nextStallLogNanos = nowNanos + STALL_LOG_INTERVAL_NANOS;
+      LOGGER.info(
+          "{} was stalled: duration_ms={} cpu_ms={}",
+          describeLocalEndpoint(),
+          TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
+          TimeUnit.NANOSECONDS.toMillis(elapsedNanos - offCpuNanos));
+    }
     localStalls.recordStall(
         latenessNanos, Math.max(settings.minElectionTimeout().toNanos(), 2 * commonStallNanos));
 
@@ -235,6 +253,10 @@ public final class PeerMonitor {
    */
   long getCommonStallNanos() {
     return commonStallNanos;
+  }
+
+  NetworkStallEstimator getNetworkStalls() {
+    return networkStalls;
   }
 
   /** Returns whether entries reach each of several responsive peers much later than pings. */

@@ -21,6 +21,10 @@ final class SaturationTracker {
   private final long minBackoffNanos;
   private long backoffNanos;
   private long endNanos = Long.MIN_VALUE;
+  private long lastSampleNanos;
+
+  /** The utilization still includes the work for the shards that have just left. */
+  private double meanLeaderPercent;
 
   /** Until this time, a saturation of gathered leaders repeats an earlier one. */
   private long attemptDeadlineNanos = Long.MIN_VALUE;
@@ -35,9 +39,16 @@ final class SaturationTracker {
    * could lower it.
    */
   void recordLoad(LoopLoad.Sample load, int leaderPercent, long nowNanos) {
+    meanLeaderPercent +=
+        LoopHealth.computeWeight(
+                Math.max(0, nowNanos - lastSampleNanos), LoopLoad.UTILIZATION_TIME_CONSTANT_NANOS)
+            * (leaderPercent - meanLeaderPercent);
+    lastSampleNanos = nowNanos;
     double utilizationLimit =
         MIN_UTILIZATION_LIMIT
-            + (MAX_UTILIZATION_LIMIT - MIN_UTILIZATION_LIMIT) * leaderPercent / 100;
+            + (MAX_UTILIZATION_LIMIT - MIN_UTILIZATION_LIMIT)
+                * Math.max(leaderPercent, meanLeaderPercent)
+                / 100;
     if (leaderPercent == 0 || (!load.isOverloaded() && load.utilization() <= utilizationLimit)) {
       return;
     }

@@ -1,12 +1,19 @@
 package io.intervalkv.server.peer;
 
-import java.util.function.LongConsumer;
-
 /**
  * A thread that does nothing but sleep. Its delays show CPU steal and pauses of the process, but
- * unlike those of an event loop, not the node's own requests.
+ * unlike those of an event loop, not the node's own requests. Its CPU time shows the machine's
+ * speed.
  */
 public interface SchedulingProbe {
-  /** Sleeps for {@code sleepNanos}, and passes the excess to {@code callback} on any thread. */
-  void measureDelay(long sleepNanos, LongConsumer callback);
+  /** Receives the result of one sleep, on any thread. */
+  interface Callback {
+    /**
+     * @param delayNanos by how much the sleep was too long
+     * @param cpuNanos the CPU time of the probe's thread since the previous wake-up
+     */
+    void handleWakeup(long delayNanos, long cpuNanos);
+  }
+
+  void measureWakeup(long sleepNanos, Callback callback);
 }

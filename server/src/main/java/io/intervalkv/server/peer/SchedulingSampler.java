@@ -25,6 +25,7 @@ final class SchedulingSampler {
 
   private final SchedulingProbe probe;
   private final long sleepNanos;
+  private final WakeupCostEstimator wakeupCost = new WakeupCostEstimator();
 
   /** Positive while the probe sleeps. */
   private final AtomicInteger remainingSleepCount = new AtomicInteger();
@@ -41,7 +42,7 @@ final class SchedulingSampler {
   /** Samples until after the next tick. An idle node has few ticks, and so keeps its means. */
   void continueSampling() {
     if (remainingSleepCount.getAndSet(SLEEPS_PER_TICK + 1) == 0) {
-      probe.measureDelay(sleepNanos, this::recordDelay);
+      probe.measureWakeup(sleepNanos, this::recordWakeup);
     }
   }
 
@@ -53,7 +54,12 @@ final class SchedulingSampler {
     return (long) longTermMeanNanos;
   }
 
-  private void recordDelay(long measuredNanos) {
+  WakeupCostEstimator getWakeupCost() {
+    return wakeupCost;
+  }
+
+  private void recordWakeup(long measuredNanos, long cpuNanos) {
+    wakeupCost.recordWakeup(cpuNanos);
     long delayNanos = Math.clamp(measuredNanos - IGNORED_DELAY_NANOS, 0, MAX_DELAY_NANOS);
     // A long delay also stands for the shorter ones that probes during it would have had.
     double durationNanos = Math.max(sleepNanos, delayNanos);
@@ -66,7 +72,7 @@ final class SchedulingSampler {
         longTermNanos
             + (sampleNanos - longTermNanos) * durationNanos / LONG_TERM_TIME_CONSTANT_NANOS;
     if (remainingSleepCount.decrementAndGet() > 0) {
-      probe.measureDelay(sleepNanos, this::recordDelay);
+      probe.measureWakeup(sleepNanos, this::recordWakeup);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.placement;
 
+import io.intervalkv.protocol.access.AccessList;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.FormatState;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The next epoch of a cluster map, while it is being changed. */
@@ -24,11 +26,13 @@ public final class MapDraft {
   private final List<NodeAddress> removedAddresses;
   private int lastNodeId;
   private FormatState format;
+  private AccessList accessList;
   private boolean isChanged;
 
   public MapDraft(ClusterMap base) {
     this.base = base;
     this.format = base.getFormat();
+    this.accessList = base.getAccessList();
     this.lastNodeId = base.getLastNodeId();
     this.removedAddresses = new ArrayList<>(base.getRemovedAddresses());
     base.getNodes().forEach(node -> nodes.put(node.nodeId(), node));
@@ -49,7 +53,8 @@ public final class MapDraft {
         listNodes(),
         allShards.getFirst(),
         allShards.subList(1, allShards.size()),
-        format);
+        format,
+        accessList);
   }
 
   /** Returns the epoch that the map has if anything changes. */
@@ -64,6 +69,18 @@ public final class MapDraft {
   void setFormat(FormatState newFormat) {
     isChanged |= !newFormat.equals(format);
     format = newFormat;
+  }
+
+  /** Returns null, or the reason why {@code change} has refused the present list. */
+  @Nullable String changeAccessList(UnaryOperator<AccessList> change) {
+    try {
+      AccessList newList = change.apply(accessList);
+      isChanged |= !newList.equals(accessList);
+      accessList = newList;
+      return null;
+    } catch (IllegalArgumentException exception) {
+      return String.valueOf(exception.getMessage());
+    }
   }
 
   public List<NodeInfo> listNodes() {

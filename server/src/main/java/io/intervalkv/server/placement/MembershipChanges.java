@@ -38,6 +38,14 @@ public final class MembershipChanges {
       case Request.FinalizeUpgrade upgrade -> {
         return Finalization.startFinalization(draft, upgrade.formatVersion());
       }
+      case Request.SetGrant grant -> {
+        return draft.changeAccessList(
+            list -> list.withGrant(grant.name(), grant.namespace(), grant.level()));
+      }
+      case Request.SetRevocation change -> {
+        return draft.changeAccessList(
+            list -> list.withRevocation(change.name(), change.isRevoked()));
+      }
       case Request.ReportMove report -> {
         ShardInfo shard = draft.findShard(report.shardId());
         if (shard != null && shard.move() != null && shard.generation() == report.generation()) {

@@ -1,7 +1,9 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.server.peer.Peer;
 import io.intervalkv.storage.engine.DiskBudget;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -15,10 +17,12 @@ public final class CopySpaceBudget {
   /** What the running repairs of voters have yet to write. */
   private final Map<Integer, Long> missingBytesByShardId = new HashMap<>();
 
+  /** The complete replica that has sent the latest chunk of each repair that has not failed. */
+  private final Map<Integer, Peer> sourcesByShardId = new HashMap<>();
+
   private long missingBytes;
   private long retryNanos = Long.MIN_VALUE;
   private boolean hasRefusedCopy;
-  private boolean hasReceivedChunk;
 
   /** Follows each measurement of the disk. */
   public void setBudget(DiskBudget newBudget) {
@@ -59,13 +63,21 @@ public final class CopySpaceBudget {
     retryNanos = newRetryNanos;
   }
 
-  void recordWrite(int sizeBytes) {
+  void recordWrite(int shardId, Peer source, int sizeBytes) {
     budget = budget.deductLoopBytes(sizeBytes);
-    hasReceivedChunk = true;
+    sourcesByShardId.put(shardId, source);
   }
 
-  /** Returns whether another node has sent its state to this loop, and no space is spare. */
-  public boolean isExhaustedAfterChunk() {
-    return hasReceivedChunk && !hasSpace(DiskBudget.Use.SPARE);
+  void forgetSource(int shardId) {
+    sourcesByShardId.remove(shardId);
+  }
+
+  /** Returns whether no space is spare, and a responsive node supplies each of {@code shardIds}. */
+  public boolean isExhaustedWithSources(List<Integer> shardIds) {
+    return !hasSpace(DiskBudget.Use.SPARE)
+        && !shardIds.isEmpty()
+        && shardIds.stream()
+            .map(sourcesByShardId::get)
+            .allMatch(source -> source != null && source.isResponsive());
   }
 }

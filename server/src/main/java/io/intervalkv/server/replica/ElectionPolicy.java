@@ -25,6 +25,8 @@ final class ElectionPolicy {
   private int successionOffset;
   private boolean isPreferredLeader;
   private boolean hasKnownLeader;
+  private int followedLeaderId = Endpoints.NONE;
+  private String campaignCause = "";
   private @Nullable WithheldAppend lastAppend;
 
   ElectionPolicy(RaftReplica raft, MemberPeers peers, FailureDetectionSettings settings) {
@@ -51,8 +53,26 @@ final class ElectionPolicy {
     return successionOffset;
   }
 
-  void handleRoleChange(int leaderId) {
+  void handleRoleChange(RaftRole role, int leaderId) {
     hasKnownLeader |= leaderId != Endpoints.NONE;
+    if (role == RaftRole.FOLLOWER && leaderId != Endpoints.NONE) {
+      followedLeaderId = leaderId;
+      campaignCause = "";
+    } else if (role == RaftRole.PRE_CANDIDATE && followedLeaderId != Endpoints.NONE) {
+      Peer leader = peers.getPeer(followedLeaderId);
+      followedLeaderId = Endpoints.NONE;
+      campaignCause =
+          ", after a campaign against " + leader + ": " + leader.getDetector().formatEvidence();
+    } else if (role == RaftRole.LEADER) {
+      followedLeaderId = Endpoints.NONE;
+    }
+  }
+
+  /** Returns a clause on the leader that this replica has given up, or nothing for a transfer. */
+  String takeCampaignCause() {
+    String cause = campaignCause;
+    campaignCause = "";
+    return cause;
   }
 
   void tick(long nowNanos) {

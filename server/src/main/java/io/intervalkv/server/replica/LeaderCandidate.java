@@ -20,6 +20,9 @@ final class LeaderCandidate {
    */
   boolean isTakingOver;
 
+  /** The part of a leader's delay that would follow the leadership. */
+  long ownDelayMicros;
+
   private final long[] penalties = new long[CRITERIA.length];
 
   /** Creates a candidate that meets all criteria. */

@@ -32,6 +32,8 @@ enum LeaderCriterion {
   MIN_TERM_ENDED,
   /** A new process leads one shard, and no more, until it has compiled a leader's code. */
   WARMUP(TransferMode.PLANNED, "a node is warming up"),
+  /** The machine is about as fast as the fastest one, or the group leaves it enough idle time. */
+  SPEED(TransferMode.PLANNED, "that machine is faster"),
   /** The node leads the most shards, while none is saturated. */
   GATHERING(TransferMode.PLANNED, "the leaders of the group gather there"),
   /** The cluster map, which spreads the leaders evenly, prefers the replica. */

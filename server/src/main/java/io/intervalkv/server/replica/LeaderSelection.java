@@ -7,8 +7,10 @@ import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.peer.NodeHealth;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,23 @@ final class LeaderSelection {
 
   /** Smaller differences change between two views, and would divide the loops of a node. */
   private static final long DELAY_STEP_MICROS = 100;
+
+  /**
+   * A leader may be slower than the fastest machine by the ratio of this to the utilization of the
+   * group's busiest loop, because its speed matters only once requests queue.
+   */
+  private static final double TOLERATED_UTILIZATION_PERCENT = 85;
+
+  private static final double MIN_SLOW_COST_RATIO = 1.15;
+
+  /**
+   * CPU time excludes steal, so a machine whose mean wake-up delay exceeds the group's lowest one
+   * by more than this does not set the standard of speed.
+   */
+  private static final long MAX_EXCESS_WAKEUP_MICROS = 100;
+
+  /** Exceeds the fluctuation between equal machines, which would shorten an overload's backoff. */
+  private static final double MAX_SIMILAR_COST_RATIO = 1.3;
 
   private LeaderSelection() {}
 
@@ -52,7 +71,7 @@ final class LeaderSelection {
       candidate.setPenalty(LeaderCriterion.SUCCESSION_ORDER, index);
     }
     if (isFollowingHealth(map, shard)) {
-      boolean isGathering = candidates.stream().noneMatch(LeaderSelection::preventsGathering);
+      boolean isGathering = isGatheringPossible(candidates);
       int ownerId = findOwnerId(shard, successionOffset, candidates);
       for (LeaderCandidate candidate : candidates) {
         NodeHealth health = candidate.health;
@@ -65,6 +84,9 @@ final class LeaderSelection {
         candidate.setPenalty(LeaderCriterion.WARMUP, isWarmingUp ? 0 : health.isWarm() ? 1 : 2);
       }
       assessHealth(candidates, isGathering, settings);
+      if (isGathering) {
+        assessSpeed(candidates);
+      }
     }
     LeaderCandidate leader = candidates.getFirst();
     LeaderCandidate best = Collections.min(candidates, LeaderCandidate::compareAll);
@@ -92,9 +114,19 @@ final class LeaderSelection {
     return Endpoints.NONE;
   }
 
-  /** The requests of a failing node queue too, which says nothing about the others' capacity. */
-  private static boolean preventsGathering(LeaderCandidate candidate) {
-    return candidate.health.isSaturated() && !candidate.hasFailed(LeaderCriterion.PROBATION_ENDED);
+  /** The saturation of a failing or a slow node says nothing about the others' capacity. */
+  private static boolean isGatheringPossible(List<LeaderCandidate> candidates) {
+    long bestNanos =
+        findBestValue(
+            candidates,
+            LeaderCriterion.HEADROOM,
+            health -> health.isWarm() ? health.wakeupCostNanos() : Integer.MAX_VALUE);
+    return candidates.stream()
+        .noneMatch(
+            candidate ->
+                candidate.health.isSaturated()
+                    && !candidate.hasFailed(LeaderCriterion.PROBATION_ENDED)
+                    && candidate.health.wakeupCostNanos() <= MAX_SIMILAR_COST_RATIO * bestNanos);
   }
 
   /** One shard gives the compiler of a new process its profile, and leaves it the CPU time. */
@@ -110,16 +142,14 @@ final class LeaderSelection {
       boolean isGathering,
       FailureDetectionSettings.Leadership settings) {
     LeaderCandidate leader = candidates.getFirst();
-    // Only a replica that could lead sets the standard for the others.
-    LeaderCandidate usable =
-        Collections.min(
-            candidates, (first, second) -> first.compareBefore(second, LeaderCriterion.HEALTH));
-    long bestMicros = Long.MAX_VALUE;
-    for (LeaderCandidate candidate : candidates) {
-      if (candidate.compareBefore(usable, LeaderCriterion.HEALTH) == 0) {
-        bestMicros = Math.min(bestMicros, candidate.health.getExpectedDelayMicros());
-      }
-    }
+    // The discount for a leader's load excuses its delay, but must not make its followers
+    // unhealthy.
+    int minPercent = summarizeUtilizations(candidates).getMin();
+    long bestMicros =
+        findBestValue(
+            candidates,
+            LeaderCriterion.HEALTH,
+            health -> health.computeExpectedDelayMicros(minPercent));
     long marginMicros =
         TimeUnit.MICROSECONDS.convert(settings.switchMargin())
             + bestMicros * settings.switchPercent() / 100;
@@ -127,19 +157,77 @@ final class LeaderSelection {
     for (LeaderCandidate candidate : candidates) {
       NodeHealth health = candidate.health;
       boolean isAttracting = isGathering && health.isWarm();
-      // A node that keeps most shards must also get the others, or the group would stay divided.
-      boolean isIncumbent =
-          candidate.memberId == leader.memberId
-              || (isAttracting && health.leaderPercent() > leader.health.leaderPercent());
       candidate.setFailed(
           LeaderCriterion.HEALTH,
           !candidate.isTakingOver
-              && (isIncumbent
-                  ? health.getDelayMicros() > bestMicros + marginMicros
+              && (isIncumbent(candidate, leader, isAttracting)
+                  ? health.getDelayMicros() - candidate.ownDelayMicros > bestMicros + marginMicros
                   : health.getExpectedDelayMicros() > bestMicros + marginMicros / 2));
       candidate.setPenalty(
           LeaderCriterion.GATHERING, isAttracting ? computeGatheringPenalty(candidate) : 0);
     }
+  }
+
+  private static void assessSpeed(List<LeaderCandidate> candidates) {
+    LeaderCandidate leader = candidates.getFirst();
+    long maxDelayMicros =
+        findBestValue(candidates, LeaderCriterion.SPEED, NodeHealth::longTermSchedulingMicros)
+            + MAX_EXCESS_WAKEUP_MICROS;
+    long bestNanos =
+        findBestValue(
+            candidates,
+            LeaderCriterion.SPEED,
+            health ->
+                health.longTermSchedulingMicros() <= maxDelayMicros
+                    ? health.wakeupCostNanos()
+                    : Long.MAX_VALUE);
+    if (bestNanos == 0) {
+      // That node has measured no CPU time.
+      return;
+    }
+    int utilizationPercent = Math.max(1, summarizeUtilizations(candidates).getMax());
+    double slowRatio =
+        Math.max(MIN_SLOW_COST_RATIO, TOLERATED_UTILIZATION_PERCENT / utilizationPercent);
+    double marginNanos = bestNanos * (slowRatio - 1);
+
+    for (LeaderCandidate candidate : candidates) {
+      NodeHealth health = candidate.health;
+      boolean isIncumbent = isIncumbent(candidate, leader, health.isWarm());
+      candidate.setFailed(
+          LeaderCriterion.SPEED,
+          health.isWarm()
+              && !candidate.isTakingOver
+              && health.wakeupCostNanos() > bestNanos + marginNanos / (isIncumbent ? 1 : 2));
+    }
+  }
+
+  private static IntSummaryStatistics summarizeUtilizations(List<LeaderCandidate> candidates) {
+    IntSummaryStatistics statistics = new IntSummaryStatistics();
+    candidates.forEach(candidate -> statistics.accept(candidate.health.utilizationPercent()));
+    return statistics;
+  }
+
+  /** Only a replica that the earlier criteria would let lead sets the standard for the others. */
+  private static long findBestValue(
+      List<LeaderCandidate> candidates,
+      LeaderCriterion criterion,
+      ToLongFunction<NodeHealth> valueFunction) {
+    LeaderCandidate usable =
+        Collections.min(candidates, (first, second) -> first.compareBefore(second, criterion));
+    long bestValue = Long.MAX_VALUE;
+    for (LeaderCandidate candidate : candidates) {
+      if (candidate.compareBefore(usable, criterion) == 0) {
+        bestValue = Math.min(bestValue, valueFunction.applyAsLong(candidate.health));
+      }
+    }
+    return bestValue;
+  }
+
+  /** A node that keeps most shards must also get the others, or the group would stay divided. */
+  private static boolean isIncumbent(
+      LeaderCandidate candidate, LeaderCandidate leader, boolean isAttracting) {
+    return candidate.memberId == leader.memberId
+        || (isAttracting && candidate.health.leaderPercent() > leader.health.leaderPercent());
   }
 
   /**

@@ -173,6 +173,9 @@ final class LeadershipPolicy {
       minTermEndNanos = nowNanos + minTermNanos;
       peer.getProbation().recordAttempt(nowNanos);
     }
+    if (criterion == LeaderCriterion.HEALTH) {
+      healthMonitor.recordHealthTransfer(nowNanos);
+    }
     boolean isSlow =
         criterion == LeaderCriterion.WORKING_DISK || criterion == LeaderCriterion.LOW_DELAY;
     environment.countEvent(isSlow ? "slow_leader_transfers" : CounterNames.LEADERSHIP_TRANSFERS);

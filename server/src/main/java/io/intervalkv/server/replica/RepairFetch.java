@@ -40,6 +40,10 @@ final class RepairFetch {
     source.sendFrame(request);
   }
 
+  Peer getSource() {
+    return source;
+  }
+
   void handleData(Peer sender, RepairData data, long nowNanos) {
     if (isFromSource(sender, data.queryId())
         && !hasLastChunk

@@ -150,6 +150,7 @@ final class RepairReceiver {
   /** Keeps an install that is finishing from writing to the log of a deleted replica. */
   void close() {
     isClosed = true;
+    spaceBudget.forgetSource(shardId);
     spaceBudget.reserveForRepair(shardId, 0);
     endStep();
   }
@@ -257,6 +258,7 @@ final class RepairReceiver {
     } else if (isSourceStalled || fetch.hasFailed(nowNanos)) {
       sourceTimeoutNanos *= isSourceStalled ? 2 : 1;
       environment.countEvent("repair_steps_failed");
+      spaceBudget.forgetSource(shardId);
       failureCount += current.snapshotTerm == 0 ? 1 : 0;
       nextStepNanos = nowNanos + settings.retryDelay().toNanos();
       endStep();
@@ -301,7 +303,7 @@ final class RepairReceiver {
     for (RepairData chunk; (chunk = fetch.pollChunk(state.getAppliedIndex())) != null; ) {
       int sizeBytes = chunk.data().length;
       receivedBytes += sizeBytes;
-      spaceBudget.recordWrite(sizeBytes);
+      spaceBudget.recordWrite(shardId, fetch.getSource(), sizeBytes);
       state
           .getRepair()
           .writeChunk(
@@ -352,6 +354,7 @@ final class RepairReceiver {
 
   private void finishRepair() {
     isRepairing = false;
+    spaceBudget.forgetSource(shardId);
     spaceBudget.reserveForRepair(shardId, 0);
     raft.finishRepair();
     environment.countEvent("repairs_finished");

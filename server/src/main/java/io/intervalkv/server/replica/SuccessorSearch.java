@@ -150,6 +150,7 @@ final class SuccessorSearch {
                 .orElse(rank)
             : rank);
     leader.isTakingOver = situation.isTakingOver;
+    leader.ownDelayMicros = situation.view.ownDelayMicros();
     leader.setPenalty(LeaderCriterion.LOW_DELAY, isSlow ? 2 : 0);
     return leader;
   }

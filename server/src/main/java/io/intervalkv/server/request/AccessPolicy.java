@@ -47,6 +47,7 @@ public final class AccessPolicy {
           Request.OpenFeed _,
           Request.ReadFeed _,
           Request.Resolve _,
+          Request.DeclareCaller _,
           Request.GetOutcome _ ->
           AccessRole.CLIENT;
       case Request.Decide decide -> decide.isFromResolver() ? AccessRole.NODE : AccessRole.CLIENT;
@@ -56,10 +57,14 @@ public final class AccessPolicy {
           Request.ConfirmDisk _,
           Request.UpdateRestore _,
           Request.UpdateFeed _,
+          Request.ListFeeds _,
           Request.FinalizeUpgrade _,
+          Request.SetGrant _,
+          Request.SetRevocation _,
           Request.SetNodeState _ ->
           AccessRole.ADMINISTRATOR;
       case Request.ReportResolved _,
+          Request.GetVote _,
           Request.ReportLowDiskSpace _,
           Request.AddNode _,
           Request.ReportNodeHealth _,

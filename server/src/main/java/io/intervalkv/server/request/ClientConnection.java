@@ -1,5 +1,6 @@
 package io.intervalkv.server.request;
 
+import io.intervalkv.protocol.access.OwnedIds;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.BinaryReader;
@@ -11,6 +12,7 @@ import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -39,6 +41,7 @@ final class ClientConnection implements ConnectionListener {
   private final RequestDispatcher dispatcher;
   private final Connection connection;
   private final long connectionId;
+  private final Authorizer authorizer = new Authorizer();
 
   /** The traces that wait for their requests, by request id; null if there are none. */
   private @Nullable SequencedMap<Long, Trace> traces;
@@ -68,13 +71,23 @@ final class ClientConnection implements ConnectionListener {
     if (request.request().hasReply()) {
       pendingReplyCount++;
     }
-    AccessRole requiredRole = AccessPolicy.getRequiredRole(request.request());
-    AccessRole role = getOrigin(request).role();
-    if (role.includesRole(requiredRole)) {
-      dispatcher.dispatchRequest(request, frameBytes, this);
-    } else {
-      denyRequest(request, requiredRole, role);
+    RequestOrigin sender = getSender(request);
+    if (request.request() instanceof Request.DeclareCaller declaration) {
+      authorizer.declareCaller(sender, declaration.name());
+      return;
     }
+    AccessRole requiredRole = AccessPolicy.getRequiredRole(request.request());
+    String denial =
+        authorizer.checkRequest(
+            sender, request.request(), requiredRole, dispatcher.getAccessList());
+    if (denial != null) {
+      denyRequest(request, denial);
+      return;
+    }
+    if (requiredRole == AccessRole.ADMINISTRATOR) {
+      dispatcher.auditLog.logAdministration(sender, request);
+    }
+    dispatcher.dispatchRequest(request, frameBytes, this);
   }
 
   @Override
@@ -118,24 +131,36 @@ final class ClientConnection implements ConnectionListener {
   }
 
   RequestOrigin getOrigin(RequestFrame frame) {
+    return authorizer.getOrigin(getSender(frame));
+  }
+
+  long computeOwnerSeed() {
+    return OwnedIds.computeSeed(authorizer.getOrigin(connection.getOrigin()).principal());
+  }
+
+  private RequestOrigin getSender(RequestFrame frame) {
     RequestOrigin asserted = frame.assertedOrigin();
     return asserted == null
         ? connection.getOrigin()
         : connection.getOrigin().verifyAssertion(asserted);
   }
 
-  private void denyRequest(RequestFrame frame, AccessRole requiredRole, AccessRole role) {
-    String reason = role.describeDenial(frame.request().getClass().getSimpleName(), requiredRole);
-    if (!frame.request().hasReply()) {
-      // Closes the connection, which is the only way to tell the sender.
+  private void denyRequest(RequestFrame frame, String reason) {
+    RequestOrigin origin = getOrigin(frame);
+    dispatcher.auditLog.logDenial(origin, frame.request(), reason);
+    dispatcher.countEvent("requests_denied");
+    if (frame.request().hasReply()) {
+      sendReply(frame.requestId(), new Reply.Failure(ErrorCode.PERMISSION_DENIED, reason));
+    } else if (!origin.role().includesRole(AccessPolicy.getRequiredRole(frame.request()))) {
+      // Closes the connection, which is the only way to tell the sender. A grant can end at any
+      // time, and recovery repairs the loss of such a request.
       throw new MalformedDataException(reason);
     }
-    sendReply(frame.requestId(), new Reply.Failure(ErrorCode.INVALID_REQUEST, reason));
   }
 
-  /** Removes from the mutable {@code status} what the role of the other side may not read. */
+  /** Removes from the mutable {@code status} what the other side may not read. */
   Reply createStatusReply(NodeStatus status) {
-    if (!connection.getOrigin().role().includesRole(AccessRole.CLIENT)) {
+    if (!authorizer.mayReadAllKeys(connection.getOrigin())) {
       status.replicas().replaceAll(ReplicaStatus::withoutKeys);
     }
     return new Reply.StatusReply(status);
@@ -220,6 +245,7 @@ final class ClientConnection implements ConnectionListener {
           writer,
           requestId,
           dispatcher.getServerMicros(),
+          dispatcher.computeUnconfirmedMicros(),
           dispatcher.getMapEpoch(),
           dispatcher.getLastNodeId(),
           dispatcher.admission.getThreshold(),

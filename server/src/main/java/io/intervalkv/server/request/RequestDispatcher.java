@@ -1,6 +1,8 @@
 package io.intervalkv.server.request;
 
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.access.AccessList;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -11,6 +13,7 @@ import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import io.intervalkv.server.metrics.LatencyHistogram;
+import io.intervalkv.server.metrics.LoadCounters;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -48,6 +51,9 @@ public final class RequestDispatcher {
 
     /** See {@link ReplyFrame#serverMicros}. */
     long getServerMicros();
+
+    /** See {@link ReplyFrame#unconfirmedMicros}. */
+    long computeUnconfirmedMicros();
 
     /** See {@link Reply.MapReply#minPreferredVersion}. */
     long getMinPreferredVersion();
@@ -91,6 +97,8 @@ public final class RequestDispatcher {
   final LargeTransfers transfers;
   final BlockedRequests blockedRequests;
   final RequestTimer timer;
+  final AuditLog auditLog;
+  private final LoadCounters load;
   private final Map<ClientConnection, Integer> lastNodeIdsByWatcher = new LinkedHashMap<>();
   private @Nullable Host host;
   private long lastConnectionId;
@@ -101,6 +109,8 @@ public final class RequestDispatcher {
     this.loop = loop;
     this.timer =
         new RequestTimer(diagnostics, () -> host == null ? 0 : host.getClusterMap().getClusterId());
+    this.load = diagnostics.metrics().load;
+    this.auditLog = new AuditLog(loop);
     this.limits = limits;
     this.blockedRequests = new BlockedRequests(limits);
     this.admission =
@@ -175,7 +185,7 @@ public final class RequestDispatcher {
         if (frame.requestId() == RequestFrame.MEMBER_WATCH_ID) {
           lastNodeIdsByWatcher.put(connection, getLastNodeId());
         }
-        request.sendReply(createMapReply(host));
+        request.sendReply(createMapReply(host, connection));
       }
       case Request.GetStatus _ -> sendStatus(host, connection, request);
       case Request.ConfirmDisk confirmation -> {
@@ -198,8 +208,9 @@ public final class RequestDispatcher {
     }
   }
 
-  private static Reply createMapReply(Host host) {
-    return new Reply.MapReply(host.getClusterMap(), host.getMinPreferredVersion());
+  private static Reply createMapReply(Host host, ClientConnection connection) {
+    return new Reply.MapReply(
+        host.getClusterMap(), host.getMinPreferredVersion(), connection.computeOwnerSeed());
   }
 
   /** Sends the host's map to the watchers whose last one lacked a node. */
@@ -208,7 +219,7 @@ public final class RequestDispatcher {
     lastNodeIdsByWatcher.replaceAll(
         (watcher, sentNodeId) -> {
           if (lastNodeId > sentNodeId) {
-            watcher.sendMemberUpdate(createMapReply(Objects.requireNonNull(host)));
+            watcher.sendMemberUpdate(createMapReply(Objects.requireNonNull(host), watcher));
           }
           return lastNodeId;
         });
@@ -234,6 +245,9 @@ public final class RequestDispatcher {
     int shardId = request.getFrame().shardId();
     RequestTarget replica = Objects.requireNonNull(host).findReplica(shardId);
     if (replica != null) {
+      if (request instanceof TimedRequest) {
+        load.countRequest(shardId, request.getOrigin().principal(), request.getFrame().request());
+      }
       passToReplica(request, replica);
     } else {
       request.sendReply(
@@ -285,8 +299,23 @@ public final class RequestDispatcher {
     return frameBytes >= limits.minLargeBytes() && request instanceof Request.Prepare;
   }
 
+  /** Without a host, every request is refused anyway. */
+  AccessList getAccessList() {
+    return host == null ? AccessList.EMPTY : host.getClusterMap().getAccessList();
+  }
+
+  void countEvent(String counterName) {
+    if (host != null) {
+      host.countEvent(counterName);
+    }
+  }
+
   long getServerMicros() {
     return host == null ? 0 : host.getServerMicros();
+  }
+
+  long computeUnconfirmedMicros() {
+    return host == null ? 0 : host.computeUnconfirmedMicros();
   }
 
   int getLastNodeId() {
@@ -304,9 +333,21 @@ public final class RequestDispatcher {
   void recordReply(TimedRequest request, Encodable reply) {
     long nowNanos = loop.getMonotonicNanos();
     timer.recordReply(request, reply, nowNanos);
+    Key conflictKey = findConflictKey(reply);
+    if (conflictKey != null) {
+      load.countConflict(
+          request.getFrame().shardId(), request.getOrigin().principal(), conflictKey);
+    }
     if (request.isSmallPrepare && !(reply instanceof Reply.Failure)) {
       admission.recordPrepareLatency(nowNanos - request.arrivalNanos, request.earlierPrepareCount);
     }
+  }
+
+  private static @Nullable Key findConflictKey(Encodable reply) {
+    if (reply instanceof Reply.StateReply(ParticipantState.Aborted aborted)) {
+      return aborted.key();
+    }
+    return reply instanceof Reply.KeyOverloaded overload ? overload.key() : null;
   }
 
   void reportConnectionClosed(ClientConnection connection) {

@@ -3,6 +3,7 @@ package io.intervalkv.server.restart;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.PromiseStatus;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.raft.Admission;
@@ -40,6 +41,12 @@ final class Promiser {
   /** The interval at which the witness and the arbiter are asked whether they still hold it. */
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /**
+   * For this long, a lost majority counts as a stall of the witness. A release would let nothing
+   * commit meanwhile, and would leave a restart unprepared.
+   */
+  private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final int shardId;
@@ -52,6 +59,7 @@ final class Promiser {
   private int attemptCount;
   private long nextAttemptNanos;
   private long nextSendNanos;
+  private long stallEndNanos = Long.MIN_VALUE;
   private boolean isStopping;
   private boolean isPredecessorFenced;
 
@@ -93,7 +101,7 @@ final class Promiser {
   /** Returns whether a stop should wait, because a witness has yet to accept the last promise. */
   boolean isStopPremature() {
     return !raft.isRecovering()
-        && isPromiseUseful()
+        && (isPromiseUseful() || isMajorityStalled())
         && (promise == null || promise.hasArbiter() || !isHeld || isReleasing);
   }
 
@@ -113,6 +121,9 @@ final class Promiser {
   void tick(long nowNanos) {
     if (promise != null && promise.incarnation() != raft.getIncarnation()) {
       forgetPromise();
+    }
+    if (isPromiseUseful()) {
+      stallEndNanos = nowNanos + MAX_STALL_NANOS;
     }
     if (raft.isRecovering()) {
       requestFence(nowNanos);
@@ -154,32 +165,59 @@ final class Promiser {
     }
   }
 
-  /** Returns whether a voter is unreachable, and the others are a majority only with this one. */
+  /**
+   * Returns whether a voter is unreachable, and those that stay are no majority without this one.
+   */
   private boolean isPromiseUseful() {
     Membership membership = raft.getMembership();
     List<Integer> voterIds = membership.voters();
     for (int index = 0; index < voterIds.size(); index++) {
       if (!isReachable(voterIds.get(index))) {
         return membership.isQuorum(this::isReachable)
-            && !membership.isQuorum(id -> id != raft.getMemberId() && isReachable(id));
+            && !membership.isQuorum(id -> id != raft.getMemberId() && isStaying(id));
       }
     }
     return false;
+  }
+
+  private boolean isMajorityStalled() {
+    return host.getEventLoop().getMonotonicNanos() < stallEndNanos
+        && !raft.getMembership().isQuorum(this::isReachable);
+  }
+
+  private boolean isStaying(int peerId) {
+    return isReachable(peerId) && !peers.apply(peerId).isDraining();
   }
 
   private boolean isReachable(int memberId) {
     return memberId == raft.getMemberId() || peers.apply(memberId).isResponsive();
   }
 
-  /** Returns 0 without a leader, since the log may then name a process that has ended. */
+  /**
+   * Prefers a member that does not stop or fail together with this one. Unless this process stops,
+   * the member must have an arbiter. Returns 0 without a leader, since the log may then name a
+   * process that has ended.
+   */
   private int selectWitness() {
     Membership membership = raft.getMembership();
     return membership.voters().stream()
         .filter(id -> raft.getLeaderId() != Endpoints.NONE && id != raft.getMemberId())
         .filter(id -> isReachable(id) && findAppliedAdmission(id) != null)
         .filter(id -> membership.getIncarnation(id) == getAppliedIncarnation(id))
-        .findFirst()
+        .filter(id -> isStopping || !listArbiters(id).isEmpty())
+        .min(Comparator.comparing((Integer id) -> !isStaying(id)).thenComparing(this::isInOwnZone))
         .orElse(Endpoints.NONE);
+  }
+
+  private boolean hasReachableVoterInOtherZone() {
+    return raft.getMembership().voters().stream()
+        .anyMatch(voterId -> isReachable(voterId) && !isInOwnZone(voterId));
+  }
+
+  private boolean isInOwnZone(int memberId) {
+    ClusterMap map = host.getClusterMap();
+    return map.hasNode(Endpoints.getNodeId(memberId))
+        && map.getHost(memberId).zone().equals(map.getHost(raft.getMemberId()).zone());
   }
 
   private @Nullable Admission findAppliedAdmission(int memberId) {
@@ -192,10 +230,13 @@ final class Promiser {
 
   private void openTicket() {
     int witnessId = selectWitness();
-    List<NodeInfo> candidates = witnessId == Endpoints.NONE ? List.of() : listArbiters(witnessId);
-    if (candidates.isEmpty()) {
+    if (witnessId == Endpoints.NONE) {
       return;
     }
+    String ownZone = host.getClusterMap().getHost(raft.getMemberId()).zone();
+    List<NodeInfo> candidates = new ArrayList<>(listArbiters(witnessId));
+    Collections.shuffle(candidates, host.getEventLoop().getRandom());
+    candidates.sort(Comparator.comparing(node -> !node.zone().equals(ownZone)));
     ArbiterClient client =
         new ArbiterClient(
             host,
@@ -219,8 +260,8 @@ final class Promiser {
   }
 
   /**
-   * Returns the nodes outside the shard, those of this zone first. One in the witness's zone would
-   * fail with the witness, and leave this process unable to serve with the third member.
+   * Returns the nodes outside the shard. One in the witness's zone would fail with the witness, and
+   * leave this process unable to serve with the third member.
    */
   private List<NodeInfo> listArbiters(int witnessId) {
     ClusterMap map = host.getClusterMap();
@@ -229,12 +270,9 @@ final class Promiser {
     }
     String ownZone = map.getHost(raft.getMemberId()).zone();
     String witnessZone = map.getHost(witnessId).zone();
-    List<NodeInfo> nodes = new ArrayList<>(map.getNodes());
-    Collections.shuffle(nodes, host.getEventLoop().getRandom());
-    return nodes.stream()
+    return map.getNodes().stream()
         .filter(node -> !node.isDown() && !isMemberNode(node.nodeId()))
         .filter(node -> node.zone().equals(ownZone) || !node.zone().equals(witnessZone))
-        .sorted(Comparator.comparing(node -> !node.zone().equals(ownZone)))
         .toList();
   }
 
@@ -283,14 +321,17 @@ final class Promiser {
     } else if (witness.incarnation() != current.witnessIncarnation()) {
       discardPromise();
     } else if (!isReleasing
-        && !(isPromiseUseful()
-            && isReachable(witnessId)
+        && !((isMajorityStalled() || (isPromiseUseful() && isReachable(witnessId)))
             && !isMemberNode(current.arbiterNodeId())
             && raft.getMembership().voters().contains(witnessId))) {
       startRelease();
     } else if (isStopping && !isReleasing && current.hasArbiter()) {
-      // The arbiter may stop too.
-      makePromise(witnessId, null);
+      // The arbiter may stop too, and so may a witness in this zone.
+      if (isInOwnZone(witnessId) && hasReachableVoterInOtherZone()) {
+        startRelease();
+      } else {
+        makePromise(witnessId, null);
+      }
     } else if (nowNanos >= nextSendNanos) {
       sendUpdate(current);
     }
@@ -340,13 +381,23 @@ final class Promiser {
       }
       case UNKNOWN -> {
         // Like a restarted process, this one can then take part in an election by all voters.
-        if (hasWitnessRestarted
-            && raft.getMembership().voters().stream().allMatch(this::isReachable)) {
+        if (isWitnessReplacedInReachableShard()) {
           renounceAdmission();
         }
         startRelease();
       }
     }
+  }
+
+  /**
+   * Returns whether the witness has restarted or was removed, and all voters are reachable. A
+   * removed witness does not reply, and a lagging log still lists it, so the map decides then.
+   */
+  private boolean isWitnessReplacedInReachableShard() {
+    ShardInfo shard = host.getClusterMap().getShard(shardId);
+    return shard.listMembers().contains(raft.getWitnessId())
+        ? hasWitnessRestarted && raft.getMembership().voters().stream().allMatch(this::isReachable)
+        : shard.replicas().stream().allMatch(this::isReachable);
   }
 
   /** A new admission is the only end of a promise that nobody can release. */

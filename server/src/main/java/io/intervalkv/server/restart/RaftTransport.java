@@ -35,8 +35,11 @@ public final class RaftTransport {
       witness.lastSentPosition = getPublicPosition();
       long earliestMicros =
           message instanceof RaftMessage.AppendResponse ? clock.getEarliestMicros() : 0;
+      long undisputedMicros =
+          earliestMicros > 0 ? clock.computeUndisputedMicros(earliestMicros) : 0;
       witness.peer.sendFrame(
-          new PeerFrame.RaftFrame(shardId, witness.lastSentPosition, earliestMicros, message));
+          new PeerFrame.RaftFrame(
+              shardId, witness.lastSentPosition, earliestMicros, undisputedMicros, message));
     }
   }
 

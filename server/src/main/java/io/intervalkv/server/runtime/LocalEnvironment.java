@@ -3,6 +3,7 @@ package io.intervalkv.server.runtime;
 import com.sun.management.ThreadMXBean;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.scheduling.RealTimeScheduler;
 import io.intervalkv.server.formation.NodeStartupException;
 import io.intervalkv.server.node.NodeEnvironment;
 import io.intervalkv.server.peer.PauseDetector;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +48,16 @@ final class LocalEnvironment implements NodeEnvironment {
   private final DataDirectory directory;
   private final TaskGuard guard;
   private final List<LoopResources> loops = new ArrayList<>();
-  private final LoopGroup loopGroup = new LoopGroup();
+  private final RealTimeScheduler scheduler = RealTimeScheduler.startScheduler();
+  private final LoopGroup loopGroup = new LoopGroup(scheduler::wrapThreadBody);
   private final List<NettyEventLoop> nettyLoops = new ArrayList<>();
   private final List<GuardedEventLoop> guardedLoops = new ArrayList<>();
   private final List<ThreadExecutor> executors = new ArrayList<>();
+
+  /** Has the policy of the loops, whose delays it estimates. */
   private final ScheduledThreadPoolExecutor probeThread =
-      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("scheduling-probe").factory());
+      new ScheduledThreadPoolExecutor(1, createRealTimeFactory("scheduling-probe"));
+
   private volatile @Nullable NettyServer server;
 
   LocalEnvironment(
@@ -83,23 +89,35 @@ final class LocalEnvironment implements NodeEnvironment {
     guardedLoops.add(loop);
     StateExecutors stateExecutors =
         new StateExecutors(
-            createExecutor(name + "-write", 1, loop::execute),
-            createExecutor(name + "-read", READ_THREAD_COUNT, loop::execute),
-            createExecutor(name + "-background", BACKGROUND_THREAD_COUNT, loop::execute));
+            createExecutor(createFactory(name + "-write"), 1, loop::execute),
+            createExecutor(createFactory(name + "-read"), READ_THREAD_COUNT, loop::execute),
+            createExecutor(
+                createFactory(name + "-background"), BACKGROUND_THREAD_COUNT, loop::execute));
     loops.add(
         new LoopResources(
             loop,
             (address, handshake, listener) ->
                 nettyLoop.connect(address, handshake, new GuardedListener(listener, loop)),
-            new LogWriteExecutor(loop, createExecutor(name + "-log", 1, loop::execute)),
+            new LogWriteExecutor(
+                loop, createExecutor(createRealTimeFactory(name + "-log"), 1, loop::execute)),
             stateExecutors,
             directory.openLogDirectory(loops.size()),
             engine,
             admissionHistories));
   }
 
-  private ThreadExecutor createExecutor(String name, int threadCount, Executor callbackExecutor) {
-    ThreadExecutor executor = new ThreadExecutor(name, threadCount, callbackExecutor, guard);
+  private static ThreadFactory createFactory(String name) {
+    return Thread.ofPlatform().name(name + "-", 0).factory();
+  }
+
+  private ThreadFactory createRealTimeFactory(String name) {
+    ThreadFactory factory = createFactory(name);
+    return body -> factory.newThread(scheduler.wrapThreadBody(body));
+  }
+
+  private ThreadExecutor createExecutor(
+      ThreadFactory factory, int threadCount, Executor callbackExecutor) {
+    ThreadExecutor executor = new ThreadExecutor(factory, threadCount, callbackExecutor, guard);
     executors.add(executor);
     return executor;
   }
@@ -116,14 +134,7 @@ final class LocalEnvironment implements NodeEnvironment {
 
   @Override
   public SchedulingProbe getSchedulingProbe() {
-    return (sleepNanos, callback) -> {
-      long dueNanos = System.nanoTime() + sleepNanos;
-      var _ =
-          probeThread.schedule(
-              () -> callback.accept(System.nanoTime() - dueNanos),
-              sleepNanos,
-              TimeUnit.NANOSECONDS);
-    };
+    return new SleepingProbe(probeThread);
   }
 
   @Override
@@ -199,5 +210,6 @@ final class LocalEnvironment implements NodeEnvironment {
     nettyLoops.forEach(NettyEventLoop::awaitTermination);
     executors.forEach(ThreadExecutor::close);
     probeThread.close();
+    scheduler.close();
   }
 }

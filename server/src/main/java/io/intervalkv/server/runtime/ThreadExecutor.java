@@ -3,6 +3,7 @@ package io.intervalkv.server.runtime;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,7 +15,8 @@ final class ThreadExecutor implements BlockingExecutor, Executor, AutoCloseable 
   private final TaskGuard guard;
   private final ThreadPoolExecutor threads;
 
-  ThreadExecutor(String name, int threadCount, Executor callbackExecutor, TaskGuard guard) {
+  ThreadExecutor(
+      ThreadFactory threadFactory, int threadCount, Executor callbackExecutor, TaskGuard guard) {
     this.callbackExecutor = callbackExecutor;
     this.guard = guard;
     this.threads =
@@ -24,7 +26,7 @@ final class ThreadExecutor implements BlockingExecutor, Executor, AutoCloseable 
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(name + "-", 0).factory(),
+            threadFactory,
             new ThreadPoolExecutor.DiscardPolicy());
   }
 

@@ -13,9 +13,11 @@ public final class ClockSampler {
 
   private final EventLoop loop;
   private final ClusterClock clock;
+  private final FollowerTimes followerTimes = new FollowerTimes();
   private long eventNanos;
   private @Nullable TimeReading reading;
   private long serverMicros = UNKNOWN;
+  private long undisputedMicros;
   private boolean isUsable;
 
   public ClockSampler(EventLoop loop, ClusterClock clock) {
@@ -45,8 +47,34 @@ public final class ClockSampler {
     if (serverMicros == UNKNOWN) {
       serverMicros =
           clock.isUsable() ? clock.getEarliestMicros() : -Math.max(0, loop.getWallClockMicros());
+      undisputedMicros = serverMicros - clock.getDisputedMicros();
     }
     return serverMicros;
+  }
+
+  /**
+   * Returns by how much {@link #getServerMicros} exceeds the time that may acknowledge versions.
+   * With followers, that needs the clocks of two nodes, because one of them may have jumped.
+   */
+  public long computeUnconfirmedMicros(boolean hasFollowers) {
+    long lowerMicros = Math.max(0, getServerMicros());
+    long confirmedMicros =
+        hasFollowers ? followerTimes.computeConfirmedMicros(undisputedMicros) : undisputedMicros;
+    return Math.clamp(lowerMicros - confirmedMicros, 0, lowerMicros);
+  }
+
+  /**
+   * Adopts the bounds in an acknowledgement of entries.
+   *
+   * @param followerMicros the follower's {@link ClusterClock#computeUndisputedMicros}
+   */
+  public void observeFollower(int nodeId, long earliestMicros, long followerMicros) {
+    clock.observeLowerBound(earliestMicros);
+    followerTimes.addBound(
+        nodeId,
+        followerMicros > 0
+            ? followerMicros
+            : clock.getEarliestMicros() - clock.getDisputedMicros());
   }
 
   /** See {@link ClusterClock#observeLoggedTime}. Later results of this event reflect it. */

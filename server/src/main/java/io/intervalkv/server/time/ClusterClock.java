@@ -17,7 +17,8 @@ import java.util.function.LongSupplier;
  *
  * <p>A raw clock that stops during the pause of a virtual machine breaks that assumption. Every
  * node therefore adopts each higher lower bound that a peer sends. One that passes the upper bound
- * ends the lease, and {@linkplain #isDisproved disproves} the readings that were too low.
+ * ends the lease, and {@linkplain #isDisproved disproves} the readings that were too low. The
+ * peer's clock may have jumped instead, so that increase is {@linkplain DisputedGains disputed}.
  */
 public final class ClusterClock {
   /** The longest lease. A failover of the metadata shard takes much less. */
@@ -33,6 +34,9 @@ public final class ClusterClock {
 
   /** Two lower bounds drift apart by this much between two logged times of an idle shard. */
   private static final long ESTIMATE_TOLERANCE_MICROS = TimeUnit.MILLISECONDS.toMicros(1);
+
+  /** A clock that has gained may gain again. Versions then lead, since a disproved vote aborts. */
+  private static final long MAX_DISPUTE_MARGIN_MICROS = TimeUnit.MILLISECONDS.toMicros(5);
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -59,6 +63,7 @@ public final class ClusterClock {
   }
 
   private final LongSupplier rawClock;
+  private final DisputedGains disputedGains = new DisputedGains();
 
   // All fields except hasDemand are written under the lock of this object.
   private volatile Interval interval = Interval.createUnbounded(TimeBound.UNKNOWN);
@@ -82,6 +87,9 @@ public final class ClusterClock {
   /** The raw time at the end of the last long pause. */
   private volatile long resumeMicros = Long.MIN_VALUE;
 
+  /** The raw time at which the last gain that ended a lease is no longer disputed. */
+  private volatile long disputeEndMicros = Long.MIN_VALUE;
+
   private long epoch;
 
   /**
@@ -96,6 +104,22 @@ public final class ClusterClock {
   public long getEarliestMicros() {
     long nowMicros = getRawMicros();
     return Math.max(loggedMicros, interval.lower().extendAsLower(nowMicros));
+  }
+
+  /** Returns how much of a preceding {@link #getEarliestMicros} may stem from a jump of a peer. */
+  long getDisputedMicros() {
+    return disputedGains.isEmpty() ? 0 : disputedGains.computeTotalMicros(getRawMicros());
+  }
+
+  /**
+   * Returns {@code earliestMicros}, from a preceding {@link #getEarliestMicros}, without its
+   * disputed part. Returns 0 if this node has no recent lease, and so cannot contradict any time.
+   */
+  public long computeUndisputedMicros(long earliestMicros) {
+    long nowMicros = getRawMicros();
+    return interval.isLeased(nowMicros) || nowMicros < disputeEndMicros
+        ? Math.max(0, earliestMicros - getDisputedMicros())
+        : 0;
   }
 
   /** Returns an upper bound of the cluster time, or 0 if this node is not synchronized. */
@@ -118,7 +142,8 @@ public final class ClusterClock {
             ? Math.max(loggedMicros, current.upper().extendAsUpper(nowMicros))
             : Math.max(loggedMicros, current.lower().extendAsLower(nowMicros))
                 + lastUncertaintyMicros;
-    return new TimeReading(Math.max(1, versionMicros), nowMicros, isSynchronized);
+    long marginMicros = Math.min(getDisputedMicros(), MAX_DISPUTE_MARGIN_MICROS);
+    return new TimeReading(Math.max(1, versionMicros + marginMicros), nowMicros, isSynchronized);
   }
 
   /**
@@ -169,7 +194,7 @@ public final class ClusterClock {
       waitEndMicros = Math.min(waitEndMicros, nowMicros + MAX_TIME_WAIT_MICROS);
       if (nowMicros >= waitEndMicros) {
         // No shard here has logged a time yet, and a restarted reference waits for these leaders.
-        raiseLowerBound(1, nowMicros);
+        raiseLowerBound(1, nowMicros, /* hasLease= */ false);
       }
     }
     return false;
@@ -178,7 +203,7 @@ public final class ClusterClock {
   /** Raises the lower bound to a time that some shard has logged. */
   public synchronized void observeLoggedTime(long micros) {
     if (micros > loggedMicros) {
-      raiseLowerBound(micros, getRawMicros());
+      raiseLowerBound(micros, getRawMicros(), /* hasLease= */ false);
       loggedMicros = micros;
     }
   }
@@ -188,7 +213,7 @@ public final class ClusterClock {
     // Most bounds are outdated by their message's delay, and need no lock.
     if (micros > getEarliestMicros()) {
       synchronized (this) {
-        raiseLowerBound(micros, getRawMicros());
+        raiseLowerBound(micros, getRawMicros(), /* hasLease= */ false);
       }
     }
   }
@@ -203,7 +228,7 @@ public final class ClusterClock {
     TimeBound upper = new TimeBound(sample.latestMicros() + 1, queryMicros);
     long leaseEndMicros =
         queryMicros + sample.leaseMicros() - sample.leaseMicros() / TimeBound.DRIFT_DIVISOR;
-    raiseLowerBound(sample.earliestMicros(), nowMicros);
+    raiseLowerBound(sample.earliestMicros(), nowMicros, /* hasLease= */ nowMicros < leaseEndMicros);
     if (nowMicros < leaseEndMicros) {
       if (upper.extendAsUpper(nowMicros) < interval.lower().extendAsLower(nowMicros)) {
         // One of two raw clocks is wrong, or a logged time is ahead. Queries carry this lower bound
@@ -239,15 +264,32 @@ public final class ClusterClock {
     }
   }
 
-  /** A lower bound above the upper bound disproves that bound, and so ends its lease. */
-  private void raiseLowerBound(long micros, long nowMicros) {
-    if (micros > interval.lower().extendAsLower(nowMicros)) {
-      TimeBound lower = new TimeBound(micros, nowMicros);
-      interval =
-          micros > interval.upper().extendAsUpper(nowMicros)
-              ? Interval.createUnbounded(lower)
-              : new Interval(lower, interval.upper(), interval.leaseEndMicros());
+  /**
+   * A lower bound above the upper bound disproves that bound, and so ends its lease. That gain is
+   * disputed, and so is each further one until the next lease.
+   *
+   * @param hasLease whether the sender has a lease that includes {@code micros}
+   */
+  private void raiseLowerBound(long micros, long nowMicros, boolean hasLease) {
+    long gainMicros = micros - interval.lower().extendAsLower(nowMicros);
+    if (gainMicros <= 0) {
+      return;
     }
+    boolean isAboveUpper = micros > interval.upper().extendAsUpper(nowMicros);
+    // A gain is recorded before the bound, so that no thread sees the bound without it.
+    if (!interval.isLeased(nowMicros)) {
+      if (nowMicros < disputeEndMicros && !hasLease) {
+        disputedGains.addGain(gainMicros, nowMicros);
+      }
+    } else if (isAboveUpper) {
+      disputeEndMicros = nowMicros + DisputedGains.DISPUTE_MICROS;
+      disputedGains.addGain(gainMicros, nowMicros);
+    }
+    TimeBound lower = new TimeBound(micros, nowMicros);
+    interval =
+        isAboveUpper
+            ? Interval.createUnbounded(lower)
+            : new Interval(lower, interval.upper(), interval.leaseEndMicros());
   }
 
   /** Its {@code latestMicros} is the last upper bound, extended also after its lease, or 0. */
@@ -287,7 +329,7 @@ public final class ClusterClock {
    * therefore excludes it, and the node continues as after a restart.
    */
   private synchronized void advanceCheckpoint(long nowMicros) {
-    if (nowMicros - checkpointMicros > LEASE_MICROS) {
+    if (nowMicros - checkpointMicros > Limits.MAX_CLOCK_JUMP_MICROS) {
       long earliestMicros = interval.lower().extendAsLower(checkpointMicros);
       interval = Interval.createUnbounded(new TimeBound(earliestMicros, nowMicros));
       epoch = 0;

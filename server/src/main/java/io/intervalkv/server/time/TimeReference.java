@@ -1,5 +1,6 @@
 package io.intervalkv.server.time;
 
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.routing.ShardRequester;
@@ -146,7 +147,7 @@ public final class TimeReference {
     long nowMicros = clock.getRawMicros();
     long elapsedMicros = nowMicros - tickMicros;
     tickMicros = nowMicros;
-    if (elapsedMicros > ClusterClock.LEASE_MICROS) {
+    if (elapsedMicros > Limits.MAX_CLOCK_JUMP_MICROS) {
       // The raw clock may have jumped.
       epoch = null;
       survey = null;

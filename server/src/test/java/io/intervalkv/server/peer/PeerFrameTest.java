@@ -47,7 +47,8 @@ class PeerFrameTest {
             new RaftMessage.VoteResponse(6, admitted, -7, false, true),
             new RaftMessage.AdvanceVote(6, admitted, -7, new LogPosition(302, 5)),
             new RaftMessage.TimeoutNow(5))) {
-      frames.add(new PeerFrame.RaftFrame(130, new DurablePosition(3, 400), 1L << 50, message));
+      frames.add(
+          new PeerFrame.RaftFrame(130, new DurablePosition(3, 400), 1L << 50, 1L << 49, message));
     }
     frames.add(new PeerFrame.DiskPosition(new DurablePosition(3, 400)));
     for (Credential credential :
@@ -56,7 +57,7 @@ class PeerFrameTest {
             new Credential.Recovering(-7, 8, true, List.of(-9L), 512))) {
       frames.add(
           new PeerFrame.RaftFrame(
-              130, DurablePosition.START, 0, new RaftMessage.AppendResponse(5, credential, 6)));
+              130, DurablePosition.START, 0, 0, new RaftMessage.AppendResponse(5, credential, 6)));
     }
     frames.add(
         new PeerFrame.PromiseUpdate(
@@ -95,7 +96,7 @@ class PeerFrameTest {
             6,
             7,
             true,
-            new NodeHealth(8, 16, 9, 10, 18, 17, true, false),
+            new NodeHealth(8, 16, 19, 9, 10, 18, 17, true, false),
             new PeerFrame.PingCounts(12, 13, 14),
             15));
     frames.add(new PeerFrame.RepairRequest(7, -5, new RepairQuery(new byte[] {0}, 3)));

@@ -93,6 +93,7 @@ class AccessPolicyTest {
           List.of(MONITOR, CLIENT, PROXY, ADMINISTRATOR, NODE);
       case Request.Decide decide when decide.isFromResolver() -> List.of(NODE);
       case Request.Decide _,
+          Request.DeclareCaller _,
           Request.Enumerate _,
           Request.GetFreshVersion _,
           Request.GetOutcome _,
@@ -112,7 +113,10 @@ class AccessPolicyTest {
           Request.ListUndecided _,
           Request.UpdateRestore _,
           Request.UpdateFeed _,
+          Request.ListFeeds _,
           Request.FinalizeUpgrade _,
+          Request.SetGrant _,
+          Request.SetRevocation _,
           Request.SetNodeState _ ->
           List.of(ADMINISTRATOR, NODE);
       default -> List.of(NODE);

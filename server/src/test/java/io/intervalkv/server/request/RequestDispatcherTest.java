@@ -384,6 +384,11 @@ class RequestDispatcherTest {
     }
 
     @Override
+    public long computeUnconfirmedMicros() {
+      return 0;
+    }
+
+    @Override
     public long getServerMicros() {
       return 1;
     }

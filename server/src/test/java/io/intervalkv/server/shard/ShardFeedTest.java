@@ -21,13 +21,12 @@ class ShardFeedTest {
 
   private final ShardHarness shard = new ShardHarness();
   private final Key key = shard.createKey();
-  private long feedId;
+  private Reply.FeedStart start;
 
   @BeforeEach
   void createFeed() {
     updateFeed(RETENTION_MICROS);
-    Reply reply = shard.sendRequest(new Request.OpenFeed(FeedNamespaces.ALL, 0)).reply;
-    feedId = ((Reply.FeedStart) reply).feedId();
+    start = (Reply.FeedStart) shard.sendRequest(new Request.OpenFeed(FeedNamespaces.ALL, 0)).reply;
   }
 
   @Test
@@ -50,6 +49,8 @@ class ShardFeedTest {
   void deletesTheRowsOfExpiredRecordsAndOfADeletedFeed(boolean isDeleted) {
     for (int count = 0; count < 1200; count++) {
       shard.commitWrite(key, VALUE);
+      // A read at the end finishes the open record.
+      readFeed(Long.MAX_VALUE);
     }
     shard.flushStore();
     assertThat(shard.countFeedRows()).isGreaterThanOrEqualTo(1200);
@@ -64,6 +65,20 @@ class ShardFeedTest {
     assertThat(shard.countFeedRows()).isZero();
     assertThat(readFeed(0).getErrorCode())
         .isEqualTo(isDeleted ? ErrorCode.FEED_NOT_FOUND : ErrorCode.FEED_EXPIRED);
+  }
+
+  @Test
+  void keepsAnOpenRecordAcrossARestartAndCollectsEntriesInIt() {
+    long firstVersion = shard.commitWrite(key, VALUE);
+    long secondVersion = shard.commitWrite(key, VALUE);
+
+    shard.changeLeader();
+
+    Reply.FeedPage page = (Reply.FeedPage) readFeed(0).reply;
+    assertThat(page.changes())
+        .map(ChangedRow::version)
+        .containsExactly(firstVersion, secondVersion);
+    assertThat(page.nextSequence()).isOne();
   }
 
   @Test
@@ -100,6 +115,7 @@ class ShardFeedTest {
   }
 
   private ShardHarness.Call readFeed(long sequence) {
-    return shard.sendRequest(new Request.ReadFeed(FeedNamespaces.ALL, feedId, sequence, 1000));
+    return shard.sendRequest(
+        new Request.ReadFeed(FeedNamespaces.ALL, start.feedId(), sequence, start.checksum(), 1000));
   }
 }

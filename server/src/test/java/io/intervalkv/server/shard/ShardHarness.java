@@ -161,6 +161,9 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
       new LoopDiagnostics(
           new TransactionMetrics(), new SlowLog(loop, SlowLog.DEFAULT_THRESHOLD, slowLines::add));
 
+  /** The {@link Request.GetVote} requests, which are not among the other sent requests. */
+  final Deque<SentRequest> voteQueries = new ArrayDeque<>();
+
   /** While false, proposals stay uncommitted. */
   boolean isCommitting = true;
 
@@ -470,7 +473,8 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
   @Override
   public void sendRequest(int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
     if (!(request instanceof Request.ReportResolved report)) {
-      sentRequests.add(new SentRequest(shardId, request, handler));
+      (request instanceof Request.GetVote ? voteQueries : sentRequests)
+          .add(new SentRequest(shardId, request, handler));
       return;
     }
     reportedResolvedMicros = Math.max(reportedResolvedMicros, report.resolvedBeforeMicros());

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardRecoveryTest {
   private static final byte[] VALUE = TaggedValues.encodeByteString(new byte[] {1});
@@ -157,6 +159,42 @@ class ShardRecoveryTest {
     assertThat(shard.eventCounts).doesNotContainKey("resolutions");
     shard.advanceMillis(40);
     assertThat(shard.eventCounts).containsEntry("resolutions", 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400, 0, 500",
+    "1000, 0, 2500",
+    "1000, 2000, 1500",
+    "9000, 0, 3500",
+    "9000, 6000, 500"
+  })
+  void delaysResolutionAfterALateDecision(int decisionMillis, int idleMillis, int expectedMillis) {
+    decideAfter(decisionMillis);
+    shard.advanceMillis(idleMillis);
+
+    shard.sendPrepare(shard.createHomeId(), write);
+
+    shard.advanceMillis(expectedMillis - 20);
+    assertThat(shard.eventCounts).doesNotContainKey("resolutions");
+    shard.advanceMillis(60);
+    assertThat(shard.eventCounts).containsEntry("resolutions", 1);
+  }
+
+  @Test
+  void keepsResolvingBlockingVotesEarlyAfterALateDecision() {
+    decideAfter(1000);
+    checkEarlyResolution();
+  }
+
+  /** The other participant answers no resolver meanwhile. */
+  private void decideAfter(int delayMillis) {
+    AttemptId id = shard.createHomeId();
+    shard.sendPrepare(id, write);
+    shard.advanceMillis(delayMillis);
+    shard.sendDecision(id, Aborted.UNSPECIFIED);
+    shard.sentRequests.clear();
+    shard.eventCounts.clear();
   }
 
   @Test

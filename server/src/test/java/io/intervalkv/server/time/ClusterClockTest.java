@@ -45,6 +45,35 @@ class ClusterClockTest {
   }
 
   @Test
+  void disputesAGainThatEndsItsLeaseUntilAllLeasesHaveExpired() {
+    exchangeSample(100, 100);
+    long undisputedMicros = clock.getEarliestMicros();
+    clock.observeLowerBound(undisputedMicros + 500_000);
+    clock.observeLowerBound(undisputedMicros + 700_000);
+    assertThat(clock.computeUndisputedMicros(clock.getEarliestMicros()))
+        .isEqualTo(undisputedMicros);
+
+    // The gain that comes with the next lease is a step, before which the reference has waited.
+    advanceTime(ClusterClock.LEASE_MICROS);
+    stepMicros = 950_000;
+    exchangeSample(100, 100);
+    assertThat(clock.getDisputedMicros()).isEqualTo(700_000);
+
+    advanceTime(DisputedGains.DISPUTE_MICROS - ClusterClock.LEASE_MICROS + 100_000);
+    assertThat(clock.getDisputedMicros()).isZero();
+  }
+
+  @Test
+  void contradictsNoTimeWithoutALease() {
+    exchangeSample(100, 100);
+    advanceTime(ClusterClock.LEASE_MICROS);
+    clock.observeLowerBound(getTrueMicros() + HOUR_MICROS);
+
+    assertThat(clock.getDisputedMicros()).isZero();
+    assertThat(clock.computeUndisputedMicros(clock.getEarliestMicros())).isZero();
+  }
+
+  @Test
   void isNotSynchronizedWithBoundsThatAreTooFarApart() {
     exchangeSample(Limits.MAX_TIME_UNCERTAINTY_MICROS, 100);
 

@@ -136,6 +136,7 @@ public final class ProtocolObserver {
       case Request.Prepare prepare -> getAttempt(prepare.id()).addPrepare(prepare);
       case Request.Reserve _ -> trace.addCount("request.Reserve", 1);
       case Request.Resolve resolve -> getAttempt(resolve.id()).markResolutionPossible();
+      case Request.GetVote query -> getAttempt(query.id()).markResolutionPossible();
       case Request.Decide decide when decide.isFromResolver() ->
           getAttempt(decide.id()).addDecision(decide.decision(), source.toString());
       case Request.Decide decide ->
@@ -164,6 +165,7 @@ public final class ProtocolObserver {
           switch (frame.request()) {
             case Request.Prepare prepare -> prepare.id();
             case Request.Resolve resolve -> resolve.id();
+            case Request.GetVote query -> query.id();
             case Request.GetOutcome query -> query.id();
             default -> throw new SimulationFailure(frame.request() + " was answered with " + reply);
           };

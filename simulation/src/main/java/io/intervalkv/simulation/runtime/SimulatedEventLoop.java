@@ -132,7 +132,9 @@ public final class SimulatedEventLoop implements EventLoop {
     originNanos -= duration.toNanos();
   }
 
-  /** Returns a probe that the pauses of this loop delay, but not its frame cost. */
+  /**
+   * Returns a probe that only the pauses of this loop delay. A wake-up costs as much as a frame.
+   */
   public SchedulingProbe createSchedulingProbe() {
     return (sleepNanos, callback) ->
         scheduler.schedule(
@@ -140,7 +142,8 @@ public final class SimulatedEventLoop implements EventLoop {
             () -> {
               long delayNanos = Math.max(0, stalledUntilNanos - scheduler.getNowNanos());
               scheduler.schedule(
-                  delayNanos, () -> process.runTask(() -> callback.accept(delayNanos)));
+                  delayNanos,
+                  () -> process.runTask(() -> callback.handleWakeup(delayNanos, frameCostNanos)));
             });
   }
 

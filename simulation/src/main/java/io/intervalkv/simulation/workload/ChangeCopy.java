@@ -18,7 +18,9 @@ final class ChangeCopy {
   ChangeCopy(List<VersionedValue> rows, long snapshotVersion) {
     addChanges(
         rows.stream()
-            .map(row -> new Change(row.key(), row.writeVersion(), row.typedValue()))
+            .map(
+                row ->
+                    new Change(row.key(), row.writeVersion(), row.typedValue(), row.expiryTime()))
             .toList(),
         0);
     watermark = snapshotVersion;
@@ -73,7 +75,12 @@ final class ChangeCopy {
         .map(
             change ->
                 new VersionedValue(
-                    change.key(), change.value(), change.version(), change.version(), version))
+                    change.key(),
+                    change.value(),
+                    change.version(),
+                    change.version(),
+                    version,
+                    change.expiryTime()))
         .toList();
   }
 }

@@ -20,6 +20,12 @@ class ScaleSimulationTest {
     assertThat(large.watermarkLagSeconds()).isBetween(0.0, 15.0);
   }
 
+  /** An active group exchanges over 350 packets per node and second. */
+  @Test
+  void reportsOfNodesLeaveTheMetadataGroupIdle() {
+    assertThat(ScaleSimulation.measureTraffic(1, 30).idlePackets().max()).isLessThan(100);
+  }
+
   @Test
   void rejectsNodeCountBelowReplicationFactor() {
     assertThatThrownBy(() -> ScaleSimulation.measureTraffic(1, 2))

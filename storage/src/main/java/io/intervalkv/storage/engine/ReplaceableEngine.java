@@ -237,6 +237,11 @@ public final class ReplaceableEngine implements StorageEngine {
       }
 
       @Override
+      public byte @Nullable [] get(KeySpace keySpace, byte[] key) {
+        return snapshot.get(keySpace, key);
+      }
+
+      @Override
       public void close() {
         snapshot.close();
         generation.close();

@@ -5,7 +5,6 @@ import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking, thread-safe, ordered key-value store without a log of its own. After a crash, its
@@ -16,9 +15,6 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
 
   /** The length of the key prefix that bloom filters of {@link KeySpace#ROWS} cover. */
   int ROW_PREFIX_BYTES = 8;
-
-  /** Returns the value of {@code key}, which the caller must not modify, or null. */
-  byte @Nullable [] get(KeySpace keySpace, byte[] key);
 
   /**
    * Applies the operations that {@code batch} passes to its argument, atomically and in order.

@@ -35,7 +35,7 @@ public final class ArrayPrefetcher {
     loadedSum += sum;
   }
 
-  void loadElement(long[] array, int index) {
+  public void loadElement(long[] array, int index) {
     loadedSum += array[index];
   }
 

@@ -56,7 +56,7 @@ final class DeletedRangeWriter {
     this.engine = engine;
     this.index = index;
     this.minKeyCount = minKeyCount;
-    this.samplePeriod = 2 * minKeyCount;
+    this.samplePeriod = computeSamplePeriod(minKeyCount);
   }
 
   /** Reports the newest entry of a key with a sort key in the current batch. */
@@ -67,10 +67,19 @@ final class DeletedRangeWriter {
           .computeIfAbsent(range, _ -> new ArrayList<>())
           .add(RowFormat.getUserKey(rowKey));
     }
-    // A counter would always select the same one of several queues that are consumed in turn.
-    if (isTombstone && Key.computeHashPosition(rowKey) % samplePeriod == 0) {
+    if (isTombstone && isSampled(rowKey, minKeyCount)) {
       sampledKeys.add(RowFormat.getUserKey(rowKey));
     }
+  }
+
+  /** Returns whether the tombstone at {@code rowKey} needs a probe. */
+  static boolean isSampled(byte[] rowKey, int minKeyCount) {
+    // A counter would always select the same one of several queues that are consumed in turn.
+    return Key.computeHashPosition(rowKey) % computeSamplePeriod(minKeyCount) == 0;
+  }
+
+  private static int computeSamplePeriod(int minKeyCount) {
+    return 2 * minKeyCount;
   }
 
   /** Removes the reported keys from the index. {@code batch} is the one that writes them. */

@@ -9,8 +9,6 @@ import io.intervalkv.storage.engine.EngineWriter;
 import io.intervalkv.storage.engine.ForwardingCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.CorruptStorageException;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each large row entry in {@link KeySpace#LARGE_ROWS}, and under the same key in {@link
@@ -70,14 +68,14 @@ final class LargeEntries {
     if (getStubValueLength(entry) == 0) {
       return entry;
     }
-    byte[] largeEntry = readEntry(reader, KeySpace.LARGE_ROWS, rowKey);
+    byte[] largeEntry = reader.get(KeySpace.LARGE_ROWS, rowKey);
     if (largeEntry == null) {
       // Deleted since the stub was read: the read is below the gc version, or was cancelled by a
       // snapshot install. That install may also have written the entry again.
-      if (readEntry(reader, KeySpace.ROWS, rowKey) == null) {
+      if (reader.get(KeySpace.ROWS, rowKey) == null) {
         return VersionChain.TOMBSTONE_ENTRY;
       }
-      largeEntry = readEntry(reader, KeySpace.LARGE_ROWS, rowKey);
+      largeEntry = reader.get(KeySpace.LARGE_ROWS, rowKey);
     }
     if (largeEntry == null) {
       throw new CorruptStorageException(reader.toString(), "a row stub has no large entry");
@@ -102,11 +100,5 @@ final class LargeEntries {
         return getStubValueLength(entry) == 0 ? entry : resolveEntry(reader, getKey(), entry);
       }
     };
-  }
-
-  private static byte @Nullable [] readEntry(EngineReader reader, KeySpace keySpace, byte[] key) {
-    try (EngineCursor cursor = reader.openCursor(keySpace)) {
-      return cursor.seek(key, Arrays.copyOf(key, key.length + 1)) ? cursor.getValue() : null;
-    }
   }
 }

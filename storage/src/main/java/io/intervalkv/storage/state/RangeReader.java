@@ -3,6 +3,7 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.message.ScannedRow;
@@ -98,6 +99,10 @@ final class RangeReader implements AutoCloseable {
     return historyCursor;
   }
 
+  RowPage readPartition(ScanRange range, boolean isReverse) {
+    return readRange(RowFormat.createKeyRange(range), range.partition().getNamespace(), isReverse);
+  }
+
   /** Reads the rows of {@code namespace}, or of any if it is null, in {@code range}. */
   RowPage readRange(KeyRange range, @Nullable String namespace, boolean isReverse) {
     HeadCursor heads = new HeadCursor(cursor, range.startKey(), range.endKey(), isReverse);
@@ -105,8 +110,8 @@ final class RangeReader implements AutoCloseable {
     long startPosition = -1;
     while (heads.moveToNextKey()) {
       Key key = RowFormat.decodeKey(heads.getRowKey(), keyWriter);
-      if (FeedNamespaces.isRecordKey(key)) {
-        // Only point reads return these rows. Each shard has one partition of them.
+      if (FeedNamespaces.isRecordKey(key) && !FeedNamespaces.RECORDS.equals(namespace)) {
+        // Only the shard itself reads these rows. Each shard has one partition of them.
         heads.skipToKey(RowFormat.encodePartitionEnd(key));
         continue;
       }

@@ -14,6 +14,9 @@ import java.util.List;
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record RepairChunk(
     RepairProgress.Phase phase, byte[] startKey, byte[] endKey, List<Difference> differences) {
+  /** Covers the lengths and the version of one difference. */
+  private static final int MAX_OVERHEAD_BYTES = 24;
+
   /**
    * An engine entry that the receiver lacks, or a row that it must delete.
    *
@@ -23,7 +26,14 @@ record RepairChunk(
   record Difference(byte[] key, byte[] entry, long previousVersion) {}
 
   byte[] encodeToBytes() {
-    BinaryWriter writer = new BinaryWriter();
+    BinaryWriter writer =
+        new BinaryWriter(
+            differences.stream()
+                    .mapToInt(row -> row.key.length + row.entry.length + MAX_OVERHEAD_BYTES)
+                    .sum()
+                + startKey.length
+                + endKey.length
+                + MAX_OVERHEAD_BYTES);
     writer.writeEnum(phase);
     writer.writeBytes(startKey);
     writer.writeBytes(endKey);

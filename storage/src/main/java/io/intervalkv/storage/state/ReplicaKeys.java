@@ -73,9 +73,7 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
   }
 
   byte @Nullable [] readMetadata(EngineReader reader, int type) {
-    try (EngineCursor cursor = reader.openCursor(KeySpace.METADATA)) {
-      return cursor.seek(createKey(type), createKey(type + 1)) ? cursor.getValue() : null;
-    }
+    return reader.get(KeySpace.METADATA, createKey(type));
   }
 
   RetentionBounds readBounds(EngineReader reader) {

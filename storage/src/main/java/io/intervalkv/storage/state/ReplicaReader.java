@@ -120,10 +120,7 @@ final class ReplicaReader {
       Consumer<RowPage> callback) {
     scheduleRangeRead(
         rows -> rows.mayContainPartition(range.partition()),
-        createPageRead(
-            version,
-            limits,
-            reader -> reader.readRange(RowFormat.createKeyRange(range), null, isReverse)),
+        createPageRead(version, limits, reader -> reader.readPartition(range, isReverse)),
         callback);
   }
 

@@ -88,6 +88,7 @@ public final class StateStore {
           store.clusterId = reader.readLong();
           return store;
         }
+        RangeHintMigration.createHints(engine, settings);
       }
       // No flush is needed: whichever later batches survive a crash include this one.
       store.writeFormatVersion(engine);

@@ -3,9 +3,6 @@ package io.intervalkv.storage.state;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -119,9 +116,6 @@ final class VersionChain {
     /** Approximates the four numbers of an older version. */
     private static final int DIFFERENCE_OVERHEAD_BYTES = 8;
 
-    private static final VarHandle LONG_VIEW =
-        MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-
     private final BinaryWriter writer = new BinaryWriter();
     private int maxSize;
     private long lastVersion;
@@ -160,9 +154,11 @@ final class VersionChain {
       }
       int valueLength = loadValue(rows, address);
       int length = Math.max(valueLength, 0);
-      int mismatchIndex = Arrays.mismatch(value, 0, length, referenceValue, 0, referenceLength);
-      int prefixLength = mismatchIndex < 0 ? length : mismatchIndex;
-      int suffixLength = computeSuffixLength(length, prefixLength);
+      int maxLength = Math.min(length, referenceLength);
+      int prefixLength = CommonBytes.countPrefix(value, 0, referenceValue, 0, maxLength);
+      int suffixLength =
+          CommonBytes.countSuffix(
+              value, length, referenceValue, referenceLength, maxLength - prefixLength);
       int literalLength = length - prefixLength - suffixLength;
       if (writer.getSize() + DIFFERENCE_OVERHEAD_BYTES + literalLength > maxSize) {
         return false;
@@ -196,22 +192,6 @@ final class VersionChain {
       referenceValue = value;
       referenceLength = valueLength;
       value = unusedArray;
-    }
-
-    /** Returns the length of the common suffix that does not overlap the common prefix. */
-    private int computeSuffixLength(int valueLength, int prefixLength) {
-      int maxLength = Math.min(valueLength, referenceLength) - prefixLength;
-      int length = 0;
-      while (length + Long.BYTES <= maxLength
-          && (long) LONG_VIEW.get(value, valueLength - length - Long.BYTES)
-              == (long) LONG_VIEW.get(referenceValue, referenceLength - length - Long.BYTES)) {
-        length += Long.BYTES;
-      }
-      while (length < maxLength
-          && value[valueLength - length - 1] == referenceValue[referenceLength - length - 1]) {
-        length++;
-      }
-      return length;
     }
 
     /** Returns the encoded chain, which the next {@link #startChain} overwrites. */

@@ -7,68 +7,90 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * The groups that have records in one batch. It is stored outside that batch, so that recovery
- * knows which groups lose nothing if the batch is destroyed.
+ * The groups that have records in a run of consecutive batches, each with the last of its batches.
+ * It is stored outside that run, so that recovery knows which groups lose nothing if the end of the
+ * run is destroyed. A run starts after a batch that concerns all groups.
  */
 final class BatchSummary {
-  /** Keeps the end record within a sector of 512 bytes. */
-  static final int MAX_GROUP_COUNT = 96;
-
-  /** A count and the ids, as varints. */
-  static final int MAX_ENCODED_BYTES = 1 + 5 * MAX_GROUP_COUNT;
-
   /** Stands for a batch that may concern any group. */
-  static final BatchSummary UNKNOWN = new BatchSummary(new int[0]);
+  static final BatchSummary UNKNOWN = new BatchSummary(0, new int[0], new int[0]);
 
+  private final int batchCount;
   private final int[] groupIds;
 
-  private BatchSummary(int[] groupIds) {
+  /** For each of {@link #groupIds}, the count of the batches that follow its last one. */
+  private final int[] ages;
+
+  private BatchSummary(int batchCount, int[] groupIds, int[] ages) {
+    this.batchCount = batchCount;
     this.groupIds = groupIds;
+    this.ages = ages;
   }
 
   static BatchSummary decode(BinaryReader reader) {
-    int groupCount = reader.readVarInt();
-    if (groupCount > MAX_GROUP_COUNT) {
-      throw new MalformedDataException(
-          "groupCount=" + groupCount + " of a batch summary exceeds " + MAX_GROUP_COUNT);
+    // Releases before 0.3.0 stored only this list, for a run of one batch.
+    int[] lastGroupIds = readNumbers(reader, reader.readVarInt());
+    if (lastGroupIds.length > 0) {
+      return new BatchSummary(1, lastGroupIds, new int[lastGroupIds.length]);
     }
-    int[] groupIds = new int[groupCount];
-    Arrays.setAll(groupIds, _ -> reader.readVarInt());
-    return new BatchSummary(groupIds);
+    int batchCount = reader.readVarInt();
+    int groupCount = reader.readVarInt();
+    return new BatchSummary(
+        batchCount, readNumbers(reader, groupCount), readNumbers(reader, groupCount));
+  }
+
+  private static int[] readNumbers(BinaryReader reader, int groupCount) {
+    if (groupCount > reader.getRemainingBytes()) {
+      throw new MalformedDataException(
+          "groupCount=%d of a batch summary exceeds the remaining %d bytes"
+              .formatted(groupCount, reader.getRemainingBytes()));
+    }
+    int[] numbers = new int[groupCount];
+    Arrays.setAll(numbers, _ -> reader.readVarInt());
+    return numbers;
   }
 
   void encode(BinaryWriter writer) {
+    writer.writeVarLong(0);
+    writer.writeVarLong(batchCount);
     writer.writeVarLong(groupIds.length);
     for (int groupId : groupIds) {
       writer.writeVarLong(groupId);
     }
+    for (int age : ages) {
+      writer.writeVarLong(age);
+    }
   }
 
-  boolean isKnown() {
-    return groupIds.length > 0;
+  /** Returns whether the run has at least {@code lastBatchCount} batches, which is positive. */
+  boolean coversBatches(long lastBatchCount) {
+    return lastBatchCount > 0 && lastBatchCount <= batchCount;
   }
 
-  boolean containsGroup(int groupId) {
-    return IntStream.of(groupIds).anyMatch(id -> id == groupId);
+  /** Returns the groups that have a record in the last {@code lastBatchCount} batches. */
+  IntStream listGroups(long lastBatchCount) {
+    return IntStream.range(0, groupIds.length)
+        .filter(index -> ages[index] < lastBatchCount)
+        .map(index -> groupIds[index]);
   }
 
-  /** Collects the summary of the pending batch. */
+  /** Collects the summary of the run that ends with the pending batch. */
   static final class Builder {
-    private final int[] groupIds = new int[MAX_GROUP_COUNT];
-    private int groupCount;
+    private int[] groupIds = new int[0];
+    private int[] ages = new int[0];
+    private int batchCount;
     private boolean isUnknown;
 
     void addGroup(int groupId) {
-      for (int index = groupCount - 1; index >= 0; index--) {
+      for (int index = 0; index < groupIds.length; index++) {
         if (groupIds[index] == groupId) {
+          ages[index] = 0;
           return;
         }
       }
-      if (groupCount == MAX_GROUP_COUNT) {
-        isUnknown = true;
-      } else {
-        groupIds[groupCount++] = groupId;
-      }
+      groupIds = Arrays.copyOf(groupIds, groupIds.length + 1);
+      groupIds[groupIds.length - 1] = groupId;
+      ages = Arrays.copyOf(ages, groupIds.length);
     }
 
     void addAllGroups() {
@@ -77,10 +99,17 @@ final class BatchSummary {
 
     /** Returns the summary, and starts that of the next batch. */
     BatchSummary finishBatch() {
-      BatchSummary summary =
-          isUnknown ? UNKNOWN : new BatchSummary(Arrays.copyOf(groupIds, groupCount));
-      groupCount = 0;
-      isUnknown = false;
+      if (isUnknown) {
+        isUnknown = false;
+        batchCount = 0;
+        groupIds = new int[0];
+        ages = new int[0];
+        return UNKNOWN;
+      }
+      BatchSummary summary = new BatchSummary(++batchCount, groupIds, ages.clone());
+      for (int index = 0; index < ages.length; index++) {
+        ages[index]++;
+      }
       return summary;
     }
   }

@@ -20,14 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class EndRecordFile {
   static final String NAME = "end";
 
-  private static final FileFormat FORMAT = new FileFormat(0x494B5645, 1, 2); // "IKVE"
-  private static final byte[] PADDING = new byte[BatchSummary.MAX_ENCODED_BYTES];
+  private static final FileFormat FORMAT = new FileFormat(0x494B5645, 1, 3); // "IKVE"
+
+  /**
+   * Keeps the file within a sector of 512 bytes. A summary of over 90 groups can exceed it, and a
+   * power loss can then leave a damaged file instead of an earlier record.
+   */
+  private static final int MIN_BODY_BYTES = 498;
 
   /**
    * @param syncedSequence the log was durable through this batch
    * @param isFinal whether no later batch was ever reported as durable
    * @param salt that of the batch's segment
-   * @param summary that of the batch
+   * @param summary ends with the batch
    */
   record EndRecord(long syncedSequence, boolean isFinal, long salt, BatchSummary summary)
       implements Encodable {
@@ -46,15 +51,12 @@ final class EndRecordFile {
       return record;
     }
 
-    /** The size is constant, because the file is overwritten in place. */
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeLong(syncedSequence);
       writer.writeBoolean(isFinal);
       writer.writeLong(salt);
-      int endOffset = writer.getSize() + PADDING.length;
       summary.encode(writer);
-      writer.writeRawBytes(PADDING, 0, endOffset - writer.getSize());
     }
 
     EndRecord withFinality(boolean newIsFinal) {
@@ -66,6 +68,9 @@ final class EndRecordFile {
   private final AtomicFile atomicFile;
   private @Nullable StorageFile file;
   private EndRecord lastRecord = EndRecord.UNKNOWN;
+
+  /** Its size never decreases, because the file is overwritten in place. */
+  private byte[] padding = new byte[MIN_BODY_BYTES];
 
   EndRecordFile(StorageDirectory directory) {
     this.directory = directory;
@@ -91,7 +96,7 @@ final class EndRecordFile {
         stored.syncedSequence == lastSequence
             ? stored.withFinality(false)
             : new EndRecord(lastSequence, false, 0, BatchSummary.UNKNOWN);
-    atomicFile.writeContent(lastRecord);
+    atomicFile.writeContent(writer -> encodeBody(lastRecord, writer));
     file = directory.openFile(NAME);
   }
 
@@ -113,7 +118,18 @@ final class EndRecordFile {
   }
 
   private void writeRecord(StorageFile openFile, boolean isFinal) {
-    byte[] bytes = FORMAT.encodeEnvelope(lastRecord.withFinality(isFinal));
+    byte[] bytes =
+        FORMAT.encodeEnvelope(writer -> encodeBody(lastRecord.withFinality(isFinal), writer));
     openFile.writeBytes(0, bytes, 0, bytes.length);
+  }
+
+  private void encodeBody(EndRecord record, BinaryWriter writer) {
+    int startOffset = writer.getSize();
+    record.encode(writer);
+    int recordBytes = writer.getSize() - startOffset;
+    if (recordBytes > padding.length) {
+      padding = new byte[recordBytes];
+    }
+    writer.writeRawBytes(padding, 0, padding.length - recordBytes);
   }
 }

@@ -34,9 +34,9 @@ final class EntryRead {
     this.group = group;
     this.firstIndex = firstIndex;
     int entryCount = 1;
-    long totalBytes = group.getRecordSize(firstIndex);
+    long totalBytes = group.getUncompressedSize(firstIndex);
     for (long index = firstIndex + 1; index <= Math.min(lastIndex, group.getLastIndex()); index++) {
-      totalBytes += group.getRecordSize(index);
+      totalBytes += group.getUncompressedSize(index);
       if (totalBytes > maxBytes || group.getAddress(index) >= chain.getDurableAddress()) {
         break;
       }
@@ -72,10 +72,15 @@ final class EntryRead {
         reader = new SegmentReader(segment.file, segmentEndOffsets[offset]);
       }
       try {
-        int start = reader.loadRange(segment.getFileOffset(addresses[offset]), recordSizes[offset]);
+        long fileOffset = segment.getFileOffset(addresses[offset]);
         entries.add(
             LogRecords.readEntry(
-                reader.getBuffer(), start, recordSizes[offset], groupId, firstIndex + offset));
+                segment.file,
+                reader,
+                fileOffset,
+                recordSizes[offset],
+                groupId,
+                firstIndex + offset));
       } catch (MalformedDataException exception) {
         error = new CorruptStorageException(segment.path, exception);
         break;

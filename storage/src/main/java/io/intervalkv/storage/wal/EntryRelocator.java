@@ -123,7 +123,7 @@ final class EntryRelocator {
           break;
         }
         copyEntry(entry);
-        cachedBytes += group.getRecordSize(index);
+        cachedBytes += group.getUncompressedSize(index);
       }
       if (copy.getLastIndex() == previousIndex) {
         isRunning = false;
@@ -148,7 +148,8 @@ final class EntryRelocator {
       long address = committer.getNextRecordAddress();
       int start = writer.getSize();
       LogRecords.writeCopiedEntry(writer, groupId, entry, copy.getTerm(entry.index() - 1));
-      copy.addEntry(entry.index(), entry.term(), address, writer.getSize() - start);
+      copy.addEntry(
+          entry.index(), entry.term(), address, writer.getSize() - start, entry.payload().length);
     }
 
     /**

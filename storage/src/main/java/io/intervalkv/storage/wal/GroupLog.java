@@ -9,8 +9,8 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The in-memory state of one group: its hard state, and the address and size of each stored entry
- * (12 bytes per entry). An address is an offset in the concatenated batches of all segments.
+ * The in-memory state of one group: its hard state, and the address and sizes of each stored entry
+ * (16 bytes per entry). An address is an offset in the concatenated batches of all segments.
  */
 final class GroupLog {
   private static final int INITIAL_CAPACITY = 16;
@@ -38,6 +38,7 @@ final class GroupLog {
   // Ring buffers whose capacity is a power of two.
   private long[] addresses = new long[INITIAL_CAPACITY];
   private int[] recordSizes = new int[INITIAL_CAPACITY];
+  private int[] uncompressedSizes = new int[INITIAL_CAPACITY];
   private long baseIndex;
   private long lastIndex;
   private long lastTerm;
@@ -86,6 +87,11 @@ final class GroupLog {
     return recordSizes[getSlot(index, recordSizes.length)];
   }
 
+  /** Returns about the memory that the entry takes once it is read. */
+  int getUncompressedSize(long index) {
+    return uncompressedSizes[getSlot(index, uncompressedSizes.length)];
+  }
+
   /** Returns the address of the first entry that is not flushed, or {@link Long#MAX_VALUE}. */
   long getRequiredAddress() {
     long index = getFirstUnflushedIndex();
@@ -96,10 +102,11 @@ final class GroupLog {
     return Math.max(flushedIndex, baseIndex) + 1;
   }
 
+  /** Returns the size without compression, which is also that of a copy. */
   long countUnflushedBytes() {
     long sizeBytes = 0;
     for (long index = getFirstUnflushedIndex(); index <= lastIndex; index++) {
-      sizeBytes += getRecordSize(index);
+      sizeBytes += getUncompressedSize(index);
     }
     return sizeBytes;
   }
@@ -109,12 +116,13 @@ final class GroupLog {
     baseIndex = source.baseIndex;
     addresses = source.addresses;
     recordSizes = source.recordSizes;
+    uncompressedSizes = source.uncompressedSizes;
     termsByFirstIndex.clear();
     termsByFirstIndex.putAll(source.termsByFirstIndex);
   }
 
   /** Adds an entry and discards those at or after its index. Requires {@link #canAppendAt}. */
-  void addEntry(long index, long term, long address, int recordSize) {
+  void addEntry(long index, long term, long address, int recordSize, int payloadSize) {
     if (index <= lastIndex) {
       lastTerm = getTerm(index - 1);
       lastIndex = index - 1;
@@ -130,6 +138,7 @@ final class GroupLog {
     int slot = getSlot(index, addresses.length);
     addresses[slot] = address;
     recordSizes[slot] = recordSize;
+    uncompressedSizes[slot] = Math.max(recordSize, payloadSize);
     lastIndex = index;
     lastTerm = term;
   }
@@ -161,13 +170,16 @@ final class GroupLog {
   private void doubleCapacity() {
     long[] newAddresses = new long[2 * addresses.length];
     int[] newRecordSizes = new int[newAddresses.length];
+    int[] newUncompressedSizes = new int[newAddresses.length];
     for (long index = baseIndex + 1; index <= lastIndex; index++) {
       int slot = getSlot(index, newAddresses.length);
       newAddresses[slot] = getAddress(index);
       newRecordSizes[slot] = getRecordSize(index);
+      newUncompressedSizes[slot] = getUncompressedSize(index);
     }
     addresses = newAddresses;
     recordSizes = newRecordSizes;
+    uncompressedSizes = newUncompressedSizes;
   }
 
   private static int getSlot(long index, int capacity) {

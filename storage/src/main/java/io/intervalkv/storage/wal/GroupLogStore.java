@@ -21,6 +21,8 @@ final class GroupLogStore implements RaftLogStore {
   private final SegmentChain segments;
   private final BlockingExecutor backgroundExecutor;
   private final ReplayLimiter replayLimiter;
+  private final PayloadCompressor compressor;
+  private PayloadLayout layout = (_, _) -> {};
   private boolean isRemoved;
 
   GroupLogStore(
@@ -29,7 +31,9 @@ final class GroupLogStore implements RaftLogStore {
       GroupCommitter committer,
       SegmentChain segments,
       BlockingExecutor backgroundExecutor,
-      ReplayLimiter replayLimiter) {
+      ReplayLimiter replayLimiter,
+      PayloadCompressor compressor) {
+    this.compressor = compressor;
     this.replayLimiter = replayLimiter;
     this.groupId = groupId;
     this.group = group;
@@ -48,8 +52,20 @@ final class GroupLogStore implements RaftLogStore {
     BinaryWriter writer = startRecord();
     long address = committer.getNextRecordAddress();
     int start = writer.getSize();
-    LogRecords.writeEntry(writer, groupId, entry, group.getTerm(entry.index() - 1));
-    group.addEntry(entry.index(), entry.term(), address, writer.getSize() - start);
+    long previousTerm = group.getTerm(entry.index() - 1);
+    byte[] payload = entry.payload();
+    if (entry.type() == LogEntry.Type.COMMAND && compressor.findFields(payload, layout)) {
+      Segment segment = committer.reserveSegment(payload.length);
+      LogRecords.writeCompressedEntry(
+          writer,
+          groupId,
+          entry,
+          previousTerm,
+          () -> compressor.writePayload(writer, segment, groupId, payload));
+    } else {
+      LogRecords.writeEntry(writer, groupId, entry, previousTerm);
+    }
+    group.addEntry(entry.index(), entry.term(), address, writer.getSize() - start, payload.length);
     repeatHardStateIfNewer(writer, entry.term());
   }
 
@@ -115,6 +131,10 @@ final class GroupLogStore implements RaftLogStore {
   @Override
   public void setEntryCache(LongFunction<@Nullable LogEntry> cache) {
     group.entryCache = cache;
+  }
+
+  void setLayout(PayloadLayout newLayout) {
+    layout = newLayout;
   }
 
   /** Makes later reads empty and later writes an error. */

@@ -7,6 +7,7 @@ import io.intervalkv.raft.HardState;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
 import io.intervalkv.storage.file.Checksums;
+import io.intervalkv.storage.file.StorageFile;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -30,22 +31,27 @@ final class LogRecords {
     COPIED_ENTRY,
     /** Follows the group's last position. */
     ADOPT_COPY,
-    /** The {@link BatchSummary} of the preceding batch of the same segment. */
+    /** The {@link BatchSummary} that ends with the preceding batch of the same segment. */
     PREVIOUS_SUMMARY,
     /** The last record of a batch: the CRC-32 of its records, for {@link BitCorrection}. */
-    SECOND_CHECKSUM
+    SECOND_CHECKSUM,
+    /** Is like {@link #ENTRY}, with a {@link CompressedPayload}. */
+    COMPRESSED_ENTRY
   }
 
   private static final RecordType[] RECORD_TYPES = RecordType.values();
   private static final Set<RecordType> ENTRY_RECORD_TYPES =
-      Set.of(RecordType.ENTRY, RecordType.COPIED_ENTRY);
+      Set.of(RecordType.ENTRY, RecordType.COPIED_ENTRY, RecordType.COMPRESSED_ENTRY);
   private static final LogEntry.Type[] ENTRY_TYPES = LogEntry.Type.values();
 
   /** Selects the entry records that a replay applies. */
   interface EntryFilter {
-    EntryFilter ALL = (_, _) -> true;
-
     boolean isIntact(long address, int recordSize);
+
+    /** Returns whether the payload of an intact, compressed entry can be restored. */
+    default boolean isRestorable(long address, int recordSize, int groupId, long index) {
+      return true;
+    }
   }
 
   private LogRecords() {}
@@ -74,11 +80,36 @@ final class LogRecords {
 
   private static void writeEntry(
       BinaryWriter writer, RecordType type, int groupId, LogEntry entry, long previousTerm) {
+    int start = startEntry(writer, type, groupId, entry, previousTerm);
+    writer.writeBytes(entry.payload());
+    finishEntry(writer, start);
+  }
+
+  /** Is like {@link #writeEntry}, but {@code payloadWriter} appends a {@link CompressedPayload}. */
+  static void writeCompressedEntry(
+      BinaryWriter writer, int groupId, LogEntry entry, long previousTerm, Runnable payloadWriter) {
+    int start = startEntry(writer, RecordType.COMPRESSED_ENTRY, groupId, entry, previousTerm);
+    // The addresses in the payload are fixed before its size is known, so that has a fixed width.
+    int sizeOffset = writer.getSize();
+    writer.writeInt(0);
+    payloadWriter.run();
+    int sizeBytes = writer.getSize() - sizeOffset - Integer.BYTES;
+    writer.setInt(
+        sizeOffset, Integer.reverseBytes(Integer.expand(sizeBytes, 0x7F7F7F7F) | 0x808080));
+    finishEntry(writer, start);
+  }
+
+  /** Returns the offset of the record. */
+  private static int startEntry(
+      BinaryWriter writer, RecordType type, int groupId, LogEntry entry, long previousTerm) {
     int start = writer.getSize();
     writePosition(writer, type, groupId, entry.index(), entry.term());
     writer.writeVarLong(previousTerm);
     writer.writeEnum(entry.type());
-    writer.writeBytes(entry.payload());
+    return start;
+  }
+
+  private static void finishEntry(BinaryWriter writer, int start) {
     writer.writeInt(Checksums.computeCrc32c(writer.getBuffer(), start, writer.getSize() - start));
   }
 
@@ -89,11 +120,23 @@ final class LogRecords {
         == Checksums.computeCrc32c(bytes, offset, checkedBytes);
   }
 
-  /** Verifies and decodes the record of the entry at {@code index} of {@code groupId}. */
-  static LogEntry readEntry(byte[] bytes, int offset, int recordSize, int groupId, long index) {
-    BinaryReader reader = new BinaryReader(bytes, offset, recordSize - Integer.BYTES);
-    if (!hasValidChecksum(bytes, offset, recordSize)
-        || !ENTRY_RECORD_TYPES.contains(reader.readEnum(RECORD_TYPES))
+  /** Verifies and decodes the record of the entry at {@code index} of {@code groupId}. Blocks. */
+  static LogEntry readEntry(
+      StorageFile file,
+      SegmentReader fileReader,
+      long fileOffset,
+      int recordSize,
+      int groupId,
+      long index) {
+    int offset = fileReader.loadRange(fileOffset, recordSize);
+    BinaryReader reader =
+        new BinaryReader(fileReader.getBuffer(), offset, recordSize - Integer.BYTES);
+    RecordType type =
+        hasValidChecksum(fileReader.getBuffer(), offset, recordSize)
+            ? reader.readEnum(RECORD_TYPES)
+            : null;
+    if (type == null
+        || !ENTRY_RECORD_TYPES.contains(type)
         || reader.readVarInt() != groupId
         || reader.readVarLong() != index) {
       throw new MalformedDataException(
@@ -101,7 +144,13 @@ final class LogRecords {
     }
     long term = reader.readVarLong();
     reader.readVarLong(); // previousTerm
-    return new LogEntry(index, term, reader.readEnum(ENTRY_TYPES), reader.readBytes());
+    LogEntry.Type entryType = reader.readEnum(ENTRY_TYPES);
+    byte[] payload = reader.readBytes();
+    if (type == RecordType.COMPRESSED_ENTRY) {
+      long payloadOffset = fileOffset + reader.getPosition() - payload.length - offset;
+      payload = CompressedPayload.restorePayload(payload, file, payloadOffset);
+    }
+    return new LogEntry(index, term, entryType, payload);
   }
 
   static void writeHardState(BinaryWriter writer, int groupId, HardState state) {
@@ -197,9 +246,10 @@ final class LogRecords {
     long endAddress = startAddress + reader.getRemainingBytes();
     while (reader.hasRemaining()) {
       long address = endAddress - reader.getRemainingBytes();
-      switch (reader.readEnum(RECORD_TYPES)) {
-        case ENTRY -> replayEntry(reader, address, endAddress, state, filter, false);
-        case COPIED_ENTRY -> replayEntry(reader, address, endAddress, state, filter, true);
+      RecordType type = reader.readEnum(RECORD_TYPES);
+      switch (type) {
+        case ENTRY, COPIED_ENTRY, COMPRESSED_ENTRY ->
+            replayEntry(reader, address, endAddress, state, filter, type);
         case ADOPT_COPY -> replayAdoption(state.getOrCreateGroup(reader.readVarInt()));
         case HARD_STATE -> {
           GroupLog group = state.getOrCreateGroup(reader.readVarInt());
@@ -256,13 +306,15 @@ final class LogRecords {
       long endAddress,
       LogState state,
       EntryFilter filter,
-      boolean isCopy) {
+      RecordType type) {
     int groupId = reader.readVarInt();
     long index = reader.readVarLong();
     long term = reader.readVarLong();
     long previousTerm = reader.readVarLong();
     reader.readEnum(ENTRY_TYPES);
-    reader.skipBytes(reader.readVarInt());
+    int storedSize = reader.readVarInt();
+    BinaryReader payload = reader.duplicate();
+    reader.skipBytes(storedSize);
     reader.skipBytes(Integer.BYTES);
     int recordSize = (int) (endAddress - reader.getRemainingBytes() - address);
     if (!filter.isIntact(address, recordSize)) {
@@ -278,18 +330,29 @@ final class LogRecords {
       throw new MalformedDataException("entry has the index " + index);
     }
     GroupLog group = state.getOrCreateGroup(groupId);
-    if (isCopy) {
+    if (type == RecordType.COPIED_ENTRY) {
       if (group.copy == null) {
         group.copy = new GroupLog();
       }
       group = group.copy;
     }
     group.isEndKnown = true;
+    boolean isCompressed = type == RecordType.COMPRESSED_ENTRY;
+    if (isCompressed && !filter.isRestorable(address, recordSize, groupId, index)) {
+      // The record still shows its position, so the loss concerns no other group.
+      group.resetTo(new LogPosition(index, term));
+      return;
+    }
     if (!group.canAppendAt(index, previousTerm)) {
       // The preceding entry was in a recycled segment, or is damaged.
       group.resetTo(new LogPosition(index - 1, previousTerm));
     }
-    group.addEntry(index, term, address, recordSize);
+    group.addEntry(
+        index,
+        term,
+        address,
+        recordSize,
+        isCompressed ? CompressedPayload.readPayloadSize(payload) : storedSize);
   }
 
   private static void writePosition(

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -253,7 +254,8 @@ final class LogRecovery {
   /**
    * Records the gap at the end of {@code damagedSegment}, which lasts through the batch {@code
    * sequence}. If only entries of that one batch are damaged, its other records are replayed.
-   * Otherwise the loss of that one batch is confined to the groups in its {@code summary}.
+   * Otherwise the loss is confined to the groups that {@code summary}, which ends with that batch,
+   * has in the gap.
    */
   private void salvageBatch(
       Segment damagedSegment, long sequence, BatchSummary summary, CorruptStorageException error) {
@@ -265,9 +267,13 @@ final class LogRecovery {
       gapError = error;
       replayBatch(
           damagedSegment, damagedSegment.getEndOffset(), damaged.batch(), damaged.damagedOffsets());
-    } else if (summary.isKnown() && damagedSegment.batchBytes > 0 && lastSequence == sequence - 1) {
+    } else if (damagedSegment.batchBytes > 0 && summary.coversBatches(sequence - lastSequence)) {
       gapError = error;
-      state.groups.forEach((groupId, group) -> group.isEndKnown &= !summary.containsGroup(groupId));
+      summary
+          .listGroups(sequence - lastSequence)
+          .mapToObj(state.groups::get)
+          .filter(Objects::nonNull)
+          .forEach(group -> group.isEndKnown = false);
       // A lower sequence number would make the restart check distrust all groups.
       lastSequence = sequence;
     } else {
@@ -288,9 +294,7 @@ final class LogRecovery {
           batch.records(),
           batchAddress + BatchFormat.HEADER_BYTES,
           state,
-          damagedOffsets.isEmpty()
-              ? LogRecords.EntryFilter.ALL
-              : (address, _) -> !damagedOffsets.contains(address - batchAddress));
+          new BatchFilter(segment, batchAddress, damagedOffsets));
     } catch (MalformedDataException exception) {
       segment.isDamaged = true;
       recordGap(new CorruptStorageException(segment.path, exception));
@@ -299,6 +303,30 @@ final class LogRecovery {
     segment.isOutdated |= !canRebuildGroups && state.secondChecksum.isEmpty();
     lastSequence = batch.sequence();
     segment.batchBytes += segment.alignSize(batch.sizeBytes());
+  }
+
+  /** Skips the damaged entries of a batch, and those whose patches refer to earlier damage. */
+  private record BatchFilter(Segment segment, long batchAddress, Set<Long> damagedOffsets)
+      implements LogRecords.EntryFilter {
+    @Override
+    public boolean isIntact(long address, int recordSize) {
+      return !damagedOffsets.contains(address - batchAddress);
+    }
+
+    @Override
+    public boolean isRestorable(long address, int recordSize, int groupId, long index) {
+      if (segment.isDamaged) {
+        long fileOffset = segment.getFileOffset(address);
+        SegmentReader reader = new SegmentReader(segment.file, fileOffset + recordSize);
+        try {
+          var _ =
+              LogRecords.readEntry(segment.file, reader, fileOffset, recordSize, groupId, index);
+        } catch (MalformedDataException _) {
+          return false;
+        }
+      }
+      return true;
+    }
   }
 
   private void recordGap(CorruptStorageException error) {

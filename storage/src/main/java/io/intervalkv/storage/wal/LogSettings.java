@@ -10,9 +10,14 @@ package io.intervalkv.storage.wal;
  * @param sectorBytes the unit that a power loss can destroy while any byte of it is written. No two
  *     batches share one.
  * @param maxLoadedBytes how much of the unflushed entries recovery keeps in memory
+ * @param maxDictionaryBytes the memory for the values against which later ones are compressed
  */
 public record LogSettings(
-    int segmentBytes, long retainedBytes, int sectorBytes, long maxLoadedBytes) {
+    int segmentBytes,
+    long retainedBytes,
+    int sectorBytes,
+    long maxLoadedBytes,
+    int maxDictionaryBytes) {
   public static final int MIN_SEGMENT_BYTES = 512;
   public static final LogSettings DEFAULT = new LogSettings(32 << 20, 256 << 20);
 
@@ -49,14 +54,27 @@ public record LogSettings(
             Integer.highestOneBit(segmentBytes / MIN_SECTORS_PER_SEGMENT),
             MIN_SCALED_SECTOR_BYTES,
             MAX_SECTOR_BYTES),
-        DEFAULT_MAX_LOADED_BYTES);
+        DEFAULT_MAX_LOADED_BYTES,
+        /* maxDictionaryBytes= */ segmentBytes / 2);
   }
 
   public LogSettings withSectorBytes(int newSectorBytes) {
-    return new LogSettings(segmentBytes, retainedBytes, newSectorBytes, maxLoadedBytes);
+    return new LogSettings(
+        segmentBytes, retainedBytes, newSectorBytes, maxLoadedBytes, maxDictionaryBytes);
   }
 
   public LogSettings withMaxLoadedBytes(long newMaxLoadedBytes) {
-    return new LogSettings(segmentBytes, retainedBytes, sectorBytes, newMaxLoadedBytes);
+    return new LogSettings(
+        segmentBytes, retainedBytes, sectorBytes, newMaxLoadedBytes, maxDictionaryBytes);
+  }
+
+  /** Returns settings whose dictionary has at most {@code memoryBytes}. */
+  public LogSettings limitDictionary(long memoryBytes) {
+    return new LogSettings(
+        segmentBytes,
+        retainedBytes,
+        sectorBytes,
+        maxLoadedBytes,
+        (int) Math.min(maxDictionaryBytes, memoryBytes));
   }
 }

@@ -11,7 +11,7 @@ final class LogState {
   final List<WitnessedPosition> witnessedPositions = new ArrayList<>();
   long incarnation;
 
-  /** During recovery: the last replayed summary, which describes the batch before its own. */
+  /** During recovery: the last replayed summary, which ends with the batch before its own. */
   BatchSummary previousSummary = BatchSummary.UNKNOWN;
 
   /** During recovery: the last replayed second checksum. Batches of earlier releases have none. */

@@ -41,6 +41,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final BlockingExecutor backgroundExecutor;
   private final SegmentChain segments;
   private final GroupCommitter committer;
+  private final PayloadCompressor compressor;
   private final LogScrubber scrubber;
   private final EntryRelocator relocator;
   private final EndRecordFile endRecord;
@@ -94,6 +95,7 @@ public final class WriteAheadLog implements AutoCloseable {
     this.files = files;
     this.backgroundExecutor = guard.guardExecutor(backgroundExecutor);
     this.endRecord = endRecord;
+    compressor = new PayloadCompressor(settings);
     EndRecordFile.EndRecord storedEnd = endRecord.readRecord();
     LogRecovery recovery = new LogRecovery(state, storedEnd, host.canRebuildGroups());
     recovery.replaySegments(files);
@@ -176,6 +178,15 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /** Returns the store of a group, creating an empty group if necessary. */
   public RaftLogStore getLogStore(int groupId) {
+    return getOrCreateStore(groupId);
+  }
+
+  /** Compresses the later commands of a group, until that is removed. */
+  public void setPayloadLayout(int groupId, PayloadLayout layout) {
+    getOrCreateStore(groupId).setLayout(layout);
+  }
+
+  private GroupLogStore getOrCreateStore(int groupId) {
     if (groupId < 0) {
       throw new IllegalArgumentException("groupId=" + groupId + " is negative");
     }
@@ -188,7 +199,8 @@ public final class WriteAheadLog implements AutoCloseable {
                 committer,
                 segments,
                 backgroundExecutor,
-                replayLimiter));
+                replayLimiter,
+                compressor));
   }
 
   /** Returns the ids of all groups in the log, in ascending order. */

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A null namespace enumerates all of them. */
 class DeletedPartitionTest {
@@ -167,9 +166,6 @@ class DeletedPartitionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a further delete nearby records a range",
-      withExceptions = AssertionError.class)
   void skipsRowsThatAReleaseWithoutRangesHasDeleted() {
     MemoryEngine engine = new MemoryEngine();
     ReplicaState oldState =
@@ -181,6 +177,9 @@ class DeletedPartitionTest {
             .toList();
     writeRows(oldState, keys, new byte[1]);
     writeRows(oldState, keys, null);
+    byte[] oldFormatVersion = {0, 0, 0, 3};
+    engine.write(
+        batch -> batch.put(KeySpace.METADATA, StateStore.FORMAT_VERSION_KEY, oldFormatVersion));
     ReplicaState state = openReplica(engine, StateStoreSettings.DEFAULT);
 
     ScanRange range = new ScanRange(partition, new byte[0], null);

@@ -4,6 +4,7 @@ import static io.intervalkv.storage.wal.TestEntries.assertSameEntries;
 import static io.intervalkv.storage.wal.TestEntries.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.raft.HardState;
 import io.intervalkv.raft.LogEntry;
@@ -31,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damages a log whose batches each hold the entries of several groups. */
 class LogDamageTest {
@@ -274,9 +274,9 @@ class LogDamageTest {
             new Step(GROUP_IDS, each -> each.saveCheckState(new byte[1])),
             new Step(GROUP_IDS, each -> each.setIncarnation(7)),
             new Step(
-                GROUP_IDS,
+                List.of(),
                 each ->
-                    IntStream.rangeClosed(0, BatchSummary.MAX_GROUP_COUNT)
+                    IntStream.range(0, 97)
                         .forEach(
                             index -> each.getLogStore(100 + index).saveHardState(HARD_STATE))));
     for (Step step : steps) {
@@ -296,7 +296,7 @@ class LogDamageTest {
         file.writeBytes(2L * settings.sectorBytes(), zeros, 0, zeros.length);
       }
 
-      boolean isConfined = erasedCount == 1 && step.groupIds.size() < GROUP_IDS.size();
+      boolean isConfined = step.groupIds.size() < GROUP_IDS.size();
       // The second start precedes any write.
       for (int startCount = 0; startCount < (isConfined ? 2 : 1); startCount++) {
         reopenLog(target, 0);
@@ -309,27 +309,60 @@ class LogDamageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The summary of the first batch is in the second",
-      withExceptions = AssertionError.class)
   void losesNoOtherGroupToConsecutiveErasedBatches() {
     eraseBatchesOfOtherGroups(/* batchCount= */ 2, /* groupCount= */ 1);
     assertThat(lostGroupIds).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A summary lists at most MAX_GROUP_COUNT groups",
-      withExceptions = AssertionError.class)
   void losesNoOtherGroupToAnErasedBatchOfManyGroups() {
-    eraseBatchesOfOtherGroups(/* batchCount= */ 1, BatchSummary.MAX_GROUP_COUNT + 1);
+    eraseBatchesOfOtherGroups(/* batchCount= */ 1, /* groupCount= */ 97);
     assertThat(lostGroupIds).isEmpty();
   }
 
   @Test
-  void losesNoOtherGroupToAnErasedBatchOfTheMaximumGroupCount() {
-    eraseBatchesOfOtherGroups(/* batchCount= */ 1, BatchSummary.MAX_GROUP_COUNT);
-    assertThat(lostGroupIds).isEmpty();
+  void readsASummaryOfAnEarlierRelease() {
+    BatchSummary summary = BatchSummary.decode(new BinaryReader(new byte[] {2, 7, 9}));
+
+    assertThat(summary.coversBatches(1)).isTrue();
+    assertThat(summary.coversBatches(2)).isFalse();
+    assertThat(summary.listGroups(1)).containsExactly(7, 9);
+    assertThat(BatchSummary.decode(new BinaryReader(new byte[481])).coversBatches(1)).isFalse();
+  }
+
+  /** Batch {@code index} has a record of the group {@code GROUP_IDS.get(index)} only. */
+  @ParameterizedTest
+  @CsvSource({"0,1", "0,2", "0,3", "1,2", "1,3", "2,3"})
+  void losesOnlyTheGroupsInARunOfErasedBatches(int startIndex, int endIndex) {
+    InMemoryDirectory target = new InMemoryDirectory(1);
+    LogSettings settings = new LogSettings(1 << 20, 1 << 20);
+    log = scheduler.openLog(target, settings, Map.of());
+    GROUP_IDS.forEach(id -> log.getLogStore(id).appendEntry(createEntry(1, 1, 8)));
+    scheduler.runUntilIdle();
+    for (int groupId : GROUP_IDS) {
+      log.getLogStore(groupId).appendEntry(createEntry(2, 1, 8));
+      scheduler.runUntilIdle();
+    }
+    byte[] zeros = new byte[(endIndex - startIndex) * settings.sectorBytes()];
+    try (StorageFile file = target.openFile(listSegmentNames().getFirst())) {
+      file.writeBytes((2L + startIndex) * settings.sectorBytes(), zeros, 0, zeros.length);
+    }
+
+    reopenLog(target, 0);
+    assertThat(lostGroupIds).containsExactlyElementsOf(GROUP_IDS.subList(startIndex, endIndex));
+  }
+
+  @Test
+  void readsAnEndRecordThatFollowsALargerOne() {
+    EndRecordFile endFile = new EndRecordFile(new InMemoryDirectory(1));
+    endFile.openFile(0, EndRecordFile.EndRecord.UNKNOWN);
+    BatchSummary.Builder builder = new BatchSummary.Builder();
+    IntStream.range(0, 1000).forEach(builder::addGroup);
+
+    endFile.recordSync(1, 0, builder.finishBatch());
+    assertThat(endFile.readRecord().summary().listGroups(1)).hasSize(1000);
+    endFile.recordSync(2, 0, BatchSummary.UNKNOWN);
+    assertThat(endFile.readRecord().syncedSequence()).isEqualTo(2);
   }
 
   private void eraseBatchesOfOtherGroups(int batchCount, int groupCount) {

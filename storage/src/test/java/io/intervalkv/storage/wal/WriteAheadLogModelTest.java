@@ -18,7 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs random operations, task orders, I/O failures, process kills and power losses. Each recovery
@@ -32,13 +33,14 @@ class WriteAheadLogModelTest {
   /** The term of this group counts the operations, which identifies the recovered prefix. */
   private static final int COUNTER_GROUP_ID = 99;
 
-  @Test
-  void recoversEveryDurableOperation() {
+  @ParameterizedTest(name = "isCompressed={0}")
+  @ValueSource(booleans = {false, true})
+  void recoversEveryDurableOperation(boolean isCompressed) {
     long failedRecoveryCount = 0;
     long truncatedReadCount = 0;
     long lostOperationCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      Scenario scenario = new Scenario(seed);
+      Scenario scenario = new Scenario(seed, isCompressed);
       try {
         scenario.runScenario();
       } catch (RuntimeException | AssertionError | InvariantViolationError failure) {
@@ -76,6 +78,7 @@ class WriteAheadLogModelTest {
   private record Model(List<GroupModel> groups, long incarnation) {}
 
   private static final class Scenario {
+    final boolean isCompressed;
     final SplittableRandom random;
     final InMemoryDirectory directory;
     final LogSettings settings;
@@ -93,7 +96,8 @@ class WriteAheadLogModelTest {
     int truncatedReadCount;
     int lostOperationCount;
 
-    Scenario(long seed) {
+    Scenario(long seed, boolean isCompressed) {
+      this.isCompressed = isCompressed;
       random = new SplittableRandom(seed);
       directory = new InMemoryDirectory(seed);
       settings = new LogSettings(random.nextInt(512, 4096), random.nextInt(8192));
@@ -225,8 +229,12 @@ class WriteAheadLogModelTest {
 
     void appendEntry(int groupId, long index) {
       GroupModel group = groups.get(groupId);
-      LogEntry entry =
-          createEntry(index, term, random.nextInt(random.nextInt(20) == 0 ? 6000 : 300));
+      int payloadBytes = random.nextInt(random.nextInt(20) == 0 ? 6000 : 300);
+      LogEntry entry = createEntry(index, term, payloadBytes);
+      if (isCompressed) {
+        entry = SimilarPayloads.createEntry(index, term, payloadBytes);
+        log.setPayloadLayout(groupId, SimilarPayloads.createLayout(groupId));
+      }
       log.getLogStore(groupId).appendEntry(entry);
       List<LogEntry> entries = new ArrayList<>(group.getRange(group.base().index() + 1, index));
       entries.add(entry);

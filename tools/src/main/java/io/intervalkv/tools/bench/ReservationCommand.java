@@ -21,6 +21,7 @@ import io.intervalkv.bench.workload.OverloadedKeys;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.UpdateMode;
 import io.intervalkv.cli.ExitCode;
+import io.intervalkv.protocol.cluster.NodeAddress;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -132,6 +133,12 @@ final class ReservationCommand implements Callable<Integer> {
           "Connect the sessions of each machine through a proxy process, whose cost counts as the clients'.")
   boolean hasProxy;
 
+  @Option(
+      names = "--gateway",
+      paramLabel = "HOST:PORT",
+      description = "Make each session a plaintext connection to this running gateway.")
+  @Nullable String gateway;
+
   @Option(names = "--idempotency-keys", description = "Give each request an idempotency key.")
   boolean hasIdempotencyKeys;
 
@@ -231,7 +238,12 @@ final class ReservationCommand implements Callable<Integer> {
     MachineSettings machine = machineOptions.createSettings();
     CpuList cpus = new CpuList(clientCpus);
     SessionFlags sessions =
-        new SessionFlags(sessionCount, isBlocking, hasProxy, hasIdempotencyKeys);
+        new SessionFlags(
+            sessionCount,
+            isBlocking,
+            hasProxy,
+            hasIdempotencyKeys,
+            gateway == null ? null : NodeAddress.parse(gateway));
     return new BenchmarkSettings(
         cluster,
         machine,

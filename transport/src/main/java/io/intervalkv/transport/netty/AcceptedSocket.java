@@ -55,9 +55,9 @@ final class AcceptedSocket extends MultiplexedSocket {
   }
 
   @Override
-  ChunkHandoff.@Nullable Route routeChunk(
+  RouteTable.@Nullable Route routeChunk(
       ChunkFormat.Type type, int connectionId, BinaryReader body) {
-    ChunkHandoff.Route route = findRoute(connectionId);
+    RouteTable.Route route = findRoute(connectionId);
     if (type == ChunkFormat.Type.OPEN) {
       if (route != null) {
         throw new MalformedDataException("connectionId=" + connectionId + " is already open");

@@ -8,15 +8,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Passes the chunks that one loop reads to the loops of their connections, and delivers those that
- * it receives. Confined to that loop, apart from {@link #createRoute}.
+ * it receives. Confined to that loop, apart from {@link #getLink}.
  */
 final class ChunkHandoff {
-
-  /**
-   * The way from a socket's loop to one connection. The reader accesses no field of the connection,
-   * whose cache lines belong to another core.
-   */
-  record Route(NettyConnection connection, Link link) {}
 
   /** The state of one pair of loops, for either their urgent chunks or their other ones. */
   static final class Link {
@@ -41,10 +35,8 @@ final class ChunkHandoff {
   private final List<ChunkQueue> inboundQueues = new CopyOnWriteArrayList<>();
   private final ArrayDeque<Link> changedLinks = new ArrayDeque<>();
 
-  Route createRoute(NettyConnection connection, boolean isUrgent) {
-    return new Route(
-        connection,
-        links.computeIfAbsent(new LinkKey(connection.loop, isUrgent), this::createLink));
+  Link getLink(NettyEventLoop target, boolean isUrgent) {
+    return links.computeIfAbsent(new LinkKey(target, isUrgent), this::createLink);
   }
 
   private Link createLink(LinkKey key) {
@@ -55,7 +47,8 @@ final class ChunkHandoff {
     return link;
   }
 
-  void addChunk(Route route, ChunkFormat.Type type, byte[] body, int offset, int length) {
+  void addChunk(
+      RouteTable.Route route, ChunkFormat.Type type, byte[] body, int offset, int length) {
     Link link = route.link();
     // A deferring loop queues its own requests too. It then reads all its sockets before it serves
     // any request, so that the other loops get theirs in time for the round.

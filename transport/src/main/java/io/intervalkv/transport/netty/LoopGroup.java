@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.transport.Handshake;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,7 +13,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,7 @@ public final class LoopGroup {
       boolean isForwarded) {}
 
   final long minWriteDelayNanos;
+  private final UnaryOperator<Runnable> threadWrapper;
 
   /** The versions that the sockets of this group negotiate. */
   final FormatRange formats;
@@ -52,7 +56,14 @@ public final class LoopGroup {
   private @Nullable AddressQueries addressQueries;
 
   public LoopGroup() {
-    this(WriteScheduler.MIN_DELAY_NANOS);
+    this(UnaryOperator.identity());
+  }
+
+  /**
+   * @param threadWrapper is applied to the body of each thread that runs the loops
+   */
+  public LoopGroup(UnaryOperator<Runnable> threadWrapper) {
+    this(WriteScheduler.MIN_DELAY_NANOS, FormatRange.SUPPORTED, threadWrapper);
   }
 
   LoopGroup(long minWriteDelayNanos) {
@@ -60,6 +71,12 @@ public final class LoopGroup {
   }
 
   LoopGroup(long minWriteDelayNanos, FormatRange formats) {
+    this(minWriteDelayNanos, formats, UnaryOperator.identity());
+  }
+
+  private LoopGroup(
+      long minWriteDelayNanos, FormatRange formats, UnaryOperator<Runnable> threadWrapper) {
+    this.threadWrapper = threadWrapper;
     this.formats = formats;
     this.minWriteDelayNanos = minWriteDelayNanos;
     this.roundWrites = new RoundWrites(loops, minWriteDelayNanos);
@@ -76,6 +93,11 @@ public final class LoopGroup {
     List<NettyEventLoop> shuffled = new ArrayList<>(candidates);
     Collections.shuffle(shuffled);
     return Collections.min(shuffled, Comparator.comparingInt(NettyEventLoop::getSocketCount));
+  }
+
+  ThreadFactory createThreadFactory(String threadName, boolean isDaemon) {
+    ThreadFactory factory = new DefaultThreadFactory(threadName, isDaemon);
+    return body -> factory.newThread(threadWrapper.apply(body));
   }
 
   void addLoop(NettyEventLoop loop) {

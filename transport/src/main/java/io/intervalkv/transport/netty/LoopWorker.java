@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadFactory;
 
 /**
  * Runs the iterations of any number of loops on one thread. They share each wake-up and each socket
@@ -31,9 +32,9 @@ final class LoopWorker implements ThreadAwareExecutor {
   /** Guarded by this. */
   private boolean isClosed;
 
-  LoopWorker(MovableIoLoop homeLoop, String threadName, boolean isDaemon) {
+  LoopWorker(MovableIoLoop homeLoop, ThreadFactory threadFactory) {
     this.homeLoop = homeLoop;
-    this.threads = new WorkerThreads(threadName, isDaemon, this::runStep);
+    this.threads = new WorkerThreads(threadFactory, this::runStep);
     this.ioHandler = new DeferringIoHandler(this);
   }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +34,9 @@ final class MovableIoLoop extends AbstractIoLoop {
   /** Null during a move. */
   private volatile @Nullable LoopWorker worker;
 
-  MovableIoLoop(NettyEventLoop loop, String threadName, boolean isDaemon) {
+  MovableIoLoop(NettyEventLoop loop, ThreadFactory threadFactory) {
     this.loop = loop;
-    this.homeWorker = new LoopWorker(this, threadName, isDaemon);
+    this.homeWorker = new LoopWorker(this, threadFactory);
   }
 
   /** Called by {@code newWorker}, between two iterations. */

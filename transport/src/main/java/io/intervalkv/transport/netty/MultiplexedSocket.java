@@ -12,8 +12,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.util.collection.IntObjectHashMap;
-import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +34,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   final String peerName;
   final SocketOutput output;
   private final boolean isUrgent;
-  private final IntObjectMap<ChunkHandoff.Route> routesById = new IntObjectHashMap<>();
+  private final RouteTable routes = new RouteTable();
   private final List<OutputSource> sources = new ArrayList<>(1);
 
   /** Taken from the {@link BufferPool} during a read, and while a chunk is incomplete. */
@@ -85,7 +83,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   }
 
   /** Returns the route to the connection that must handle a chunk, or null. */
-  abstract ChunkHandoff.@Nullable Route routeChunk(
+  abstract RouteTable.@Nullable Route routeChunk(
       ChunkFormat.Type type, int connectionId, BinaryReader body);
 
   /** Handles a control frame that has no reason. */
@@ -97,8 +95,8 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   /** Called once, when the socket closes. */
   abstract void releaseResources(boolean hasFailed);
 
-  final synchronized ChunkHandoff.@Nullable Route findRoute(int connectionId) {
-    return routesById.get(connectionId);
+  final RouteTable.@Nullable Route findRoute(int connectionId) {
+    return routes.findRoute(connectionId);
   }
 
   /** Returns the source that the connections of {@code sourceLoop} share. */
@@ -114,16 +112,16 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   }
 
   final synchronized void addConnection(int connectionId, NettyConnection connection) {
-    routesById.put(connectionId, loop.handoff.createRoute(connection, isUrgent));
+    routes.addRoute(connectionId, connection, loop.handoff.getLink(connection.loop, isUrgent));
   }
 
   /** Called once for each connection, on its own loop. */
   synchronized void removeConnection(int connectionId) {
-    routesById.remove(connectionId);
+    routes.removeRoute(connectionId);
   }
 
   final synchronized boolean hasConnections() {
-    return !routesById.isEmpty();
+    return !routes.isEmpty();
   }
 
   final long getLastInputNanos() {
@@ -163,7 +161,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   private synchronized void setFormatVersion(int version) {
     if (formatVersion != version) {
       formatVersion = version;
-      for (ChunkHandoff.Route route : routesById.values()) {
+      for (RouteTable.Route route : routes.listRoutes()) {
         route.connection().loop.execute(route.connection()::sendEarlyFrames);
       }
     }
@@ -236,7 +234,7 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
       if (type == ChunkFormat.Type.TRACE) {
         TraceChunk.recordRead(input.getArray(), offset, length);
       }
-      ChunkHandoff.Route route = routeChunk(type, connectionId, frame);
+      RouteTable.Route route = routeChunk(type, connectionId, frame);
       if (route != null) {
         loop.handoff.addChunk(route, type, input.getArray(), offset, length);
       }
@@ -325,17 +323,17 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   }
 
   private void closeSocket(Consumer<ConnectionListener> notification, ByteBuf lastBytes) {
-    List<ChunkHandoff.Route> routes;
+    List<RouteTable.Route> openRoutes;
     synchronized (this) {
       if (isClosed) {
         return;
       }
       isClosed = true;
-      routes = List.copyOf(routesById.values());
+      openRoutes = routes.listRoutes();
     }
     decoder = null;
-    releaseResources(!routes.isEmpty());
-    for (ChunkHandoff.Route route : routes) {
+    releaseResources(!openRoutes.isEmpty());
+    for (RouteTable.Route route : openRoutes) {
       NettyConnection connection = route.connection();
       connection.loop.execute(
           () -> {

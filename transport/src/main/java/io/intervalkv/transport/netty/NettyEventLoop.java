@@ -103,7 +103,7 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
         threadName,
         tls,
         fatalErrorHandler,
-        loop -> new MovableIoLoop(loop, threadName, isDaemon));
+        loop -> new MovableIoLoop(loop, group.createThreadFactory(threadName, isDaemon)));
     LoopWorker worker = getMovableLoop().homeWorker;
     group.balancer.addWorker(worker);
     worker.startThread();

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The threads and the listener of {@code intervalkv proxy}. */
@@ -25,12 +26,16 @@ public final class NettyProxy implements AutoCloseable {
   private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_SESSION_COUNT = 16_384;
 
-  private final LoopGroup group = new LoopGroup();
+  private final LoopGroup group;
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
   private volatile @Nullable NettyServer server;
+  private volatile @Nullable ServiceProbe probe;
 
-  private NettyProxy(int loopCount, @Nullable TlsDirectory tls) {
+  private NettyProxy(
+      int loopCount, @Nullable TlsDirectory tls, UnaryOperator<Runnable> threadWrapper) {
+    group = new LoopGroup(threadWrapper);
+    group.enableSharedThreads();
     for (int index = 0; index < loopCount; index++) {
       loops.add(
           new NettyEventLoop(
@@ -42,12 +47,19 @@ public final class NettyProxy implements AutoCloseable {
     }
   }
 
+  /** Starts a proxy whose threads keep the default scheduling policy. */
+  public static NettyProxy start(ProxySettings settings) throws IOException {
+    return start(settings, UnaryOperator.identity());
+  }
+
   /**
    * Loads the cluster map, and then listens.
    *
+   * @param threadWrapper is applied to the body of each thread that runs the loops
    * @throws IOException if no node answers, or the listen address is in use
    */
-  public static NettyProxy start(ProxySettings settings) throws IOException {
+  public static NettyProxy start(ProxySettings settings, UnaryOperator<Runnable> threadWrapper)
+      throws IOException {
     TlsDirectory tls = TlsDirectory.openIfPresent(settings.cluster().tlsDirectory());
     if (tls != null) {
       AccessRole role = tls.loadCredentials().getIdentity().role();
@@ -62,7 +74,7 @@ public final class NettyProxy implements AutoCloseable {
       ListenerPolicy.checkAddress(
           "--listen", settings.listenAddress(), isTlsRequired, settings.isInsecure());
     }
-    NettyProxy proxy = new NettyProxy(settings.loopCount(), tls);
+    NettyProxy proxy = new NettyProxy(settings.loopCount(), tls, threadWrapper);
     try {
       proxy.startListener(settings, isTlsRequired, proxy.loadClusterMap(settings.cluster()));
       return proxy;
@@ -74,6 +86,14 @@ public final class NettyProxy implements AutoCloseable {
 
   public int getPort() {
     return Objects.requireNonNull(server).getPort();
+  }
+
+  public ServiceProbe getProbe() {
+    return Objects.requireNonNull(probe);
+  }
+
+  public NettyServer getListener() {
+    return Objects.requireNonNull(server);
   }
 
   public long getSocketWriteCount() {
@@ -123,6 +143,9 @@ public final class NettyProxy implements AutoCloseable {
       throws BindException {
     List<Acceptor> acceptors = new ArrayList<>();
     AtomicReference<ClusterMap> latestMap = new AtomicReference<>(map);
+    probe =
+        new ServiceProbe(
+            loops, settings.cluster().seeds(), () -> Objects.requireNonNull(latestMap.get()));
     for (NettyEventLoop loop : loops) {
       MemberLocator locator = new MemberLocator(loop, loop, settings.cluster().seeds(), latestMap);
       loop.execute(locator::scheduleReloads);

@@ -191,7 +191,7 @@ final class OpenedSocket extends MultiplexedSocket {
   }
 
   @Override
-  ChunkHandoff.@Nullable Route routeChunk(
+  RouteTable.@Nullable Route routeChunk(
       ChunkFormat.Type type, int connectionId, BinaryReader body) {
     if (type == ChunkFormat.Type.OPEN) {
       throw new MalformedDataException("the accepting side cannot open a connection");

@@ -24,6 +24,7 @@ import java.net.ConnectException;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 
 /** Selects epoll where it is available and NIO elsewhere. */
@@ -68,7 +69,10 @@ public final class Sockets {
   static void configureTcp(SocketChannel channel) {
     channel.config().setTcpNoDelay(true).setKeepAlive(true);
     if (channel instanceof EpollSocketChannel epoll) {
-      epoll.config().setTcpKeepIdle(60).setTcpKeepIntvl(10).setTcpUserTimeout(120_000);
+      // One recovery can use the connections between all nodes. Their probes must not coincide,
+      // because some networks open a tunnel for each. See journal/two-terabytes.md.
+      int idleSeconds = ThreadLocalRandom.current().nextInt(30, 90);
+      epoll.config().setTcpKeepIdle(idleSeconds).setTcpKeepIntvl(10).setTcpUserTimeout(120_000);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.intervalkv.transport.netty;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -33,8 +32,8 @@ final class WorkerThreads {
   /**
    * @param step is run repeatedly by the runner
    */
-  WorkerThreads(String threadName, boolean isDaemon, Runnable step) {
-    this.threadFactory = new DefaultThreadFactory(threadName, isDaemon);
+  WorkerThreads(ThreadFactory threadFactory, Runnable step) {
+    this.threadFactory = threadFactory;
     this.step = step;
   }
 

@@ -1,8 +1,6 @@
 package io.intervalkv.transport.proxy;
 
 import io.intervalkv.protocol.runtime.EventLoop;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +16,10 @@ final class PhaseTracker {
   static final int MAX_PHASE_COUNT = 16;
 
   private final EventLoop loop;
-  private final List<Phase> phases = new ArrayList<>(4);
+
+  /** The newest of a list of at most {@link #MAX_PHASE_COUNT}. */
+  private @Nullable Phase lastPhase;
+
   private @Nullable Phase openPhase;
 
   PhaseTracker(EventLoop loop) {
@@ -39,14 +40,20 @@ final class PhaseTracker {
       return;
     }
     if (openPhase == null) {
-      if (phases.size() == MAX_PHASE_COUNT) {
-        phases.remove(0);
-      }
       loop.execute(() -> openPhase = null);
-      openPhase = new Phase();
-      phases.add(openPhase);
+      openPhase = new Phase(requestId, lastPhase);
+      lastPhase = openPhase;
+      removeOldestPhaseIfFull(openPhase);
     }
     openPhase.addId(requestId);
+  }
+
+  private static void removeOldestPhaseIfFull(Phase newestPhase) {
+    Phase phase = newestPhase;
+    for (int count = 1; count < MAX_PHASE_COUNT && phase.previous != null; count++) {
+      phase = phase.previous;
+    }
+    phase.previous = null;
   }
 
   /** Returns whether the reply should wait for others of its phase. */
@@ -55,48 +62,53 @@ final class PhaseTracker {
     if (phase == null) {
       return false;
     }
-    phase.removeId(requestId);
-    if (phase.pendingCount == 0) {
-      phases.remove(phase);
+    phase.pendingBits &= ~phase.getBit(requestId);
+    if (phase.pendingBits == 0) {
+      removePhase(phase);
     }
-    return phase.isMerged && phase.pendingCount > 0;
+    return phase.isMerged && phase.pendingBits != 0;
+  }
+
+  private void removePhase(Phase removedPhase) {
+    if (lastPhase == removedPhase) {
+      lastPhase = removedPhase.previous;
+    }
+    for (Phase phase = lastPhase; phase != null; phase = phase.previous) {
+      if (phase.previous == removedPhase) {
+        phase.previous = removedPhase.previous;
+      }
+    }
   }
 
   private @Nullable Phase findPhase(long requestId) {
-    for (Phase phase : phases) {
-      if (phase.findIndex(requestId) >= 0) {
-        return phase;
-      }
+    Phase phase = lastPhase;
+    while (phase != null && (phase.pendingBits & phase.getBit(requestId)) == 0) {
+      phase = phase.previous;
     }
-    return null;
+    return phase;
   }
 
+  /** A session assigns ascending ids, so those of a phase fit into one bit set. */
   private static final class Phase {
-    private final long[] pendingIds = new long[MAX_REQUEST_COUNT];
-    private int pendingCount;
-    private long maxId;
+    private final long firstId;
+    private long pendingBits;
     private boolean isMerged = true;
+    private @Nullable Phase previous;
+
+    Phase(long firstId, @Nullable Phase previous) {
+      this.firstId = firstId;
+      this.previous = previous;
+    }
+
+    /** Returns 0 if {@code requestId} is outside the range of the set. */
+    long getBit(long requestId) {
+      long index = requestId - firstId;
+      return index >= 0 && index < Long.SIZE ? 1L << index : 0;
+    }
 
     void addId(long requestId) {
-      if (pendingCount == MAX_REQUEST_COUNT) {
-        isMerged = false;
-      } else {
-        pendingIds[pendingCount++] = requestId;
-        maxId = Math.max(maxId, requestId);
-      }
-    }
-
-    void removeId(long requestId) {
-      int index = findIndex(requestId);
-      pendingIds[index] = pendingIds[--pendingCount];
-    }
-
-    int findIndex(long requestId) {
-      int index = requestId > maxId ? -1 : pendingCount - 1;
-      while (index >= 0 && pendingIds[index] != requestId) {
-        index--;
-      }
-      return index;
+      pendingBits |= getBit(requestId);
+      isMerged &= Long.bitCount(pendingBits) <= MAX_REQUEST_COUNT;
     }
   }
 }

@@ -13,7 +13,6 @@ import java.util.concurrent.TimeUnit;
  * leader from requests that wait for a held key, and detects recovery without other traffic.
  */
 final class AvailabilityProbe implements ShardRequester.ReplyHandler {
-  private static final String NAMESPACE = "intervalkv.probe";
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Otherwise all idle clients would probe the last replica of a failed shard forever. */
@@ -78,7 +77,7 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
     for (long candidate = 0; ; candidate++) {
       Key key = Key.of(Long.toString(candidate));
       if (range.contains(key.getHashPosition())) {
-        return key.withNamespace(NAMESPACE);
+        return key.withNamespace(Key.PROBE_NAMESPACE);
       }
     }
   }

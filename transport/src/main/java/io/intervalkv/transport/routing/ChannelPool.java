@@ -10,6 +10,7 @@ import io.intervalkv.transport.Handshake;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,6 @@ final class ChannelPool {
   private final int sourceEndpoint;
   private final RequestChannel.Listener listener;
   private final Map<Integer, RequestChannel> channelsByEndpoint = new LinkedHashMap<>();
-  private boolean isIdleCheckScheduled;
 
   ChannelPool(
       EventLoop loop, Connector connector, int sourceEndpoint, RequestChannel.Listener listener) {
@@ -39,21 +39,25 @@ final class ChannelPool {
   }
 
   RequestChannel getChannel(ClusterMap map, int endpoint) {
+    return channelsByEndpoint.computeIfAbsent(endpoint, target -> createChannel(map, target));
+  }
+
+  private RequestChannel createChannel(ClusterMap map, int target) {
+    RequestChannel channel =
+        new RequestChannel(
+            loop,
+            connector,
+            map.getNode(Endpoints.getNodeId(target)).address(),
+            new Handshake(Handshake.Purpose.REQUESTS, map.getClusterId(), sourceEndpoint, target),
+            listener);
     // A client keeps its connections, so that its first request after a pause needs no handshake.
-    if (!isIdleCheckScheduled && sourceEndpoint != Endpoints.NONE) {
-      isIdleCheckScheduled = true;
-      loop.schedule(IDLE_TIMEOUT_NANOS, this::closeIdleConnections);
+    if (sourceEndpoint != Endpoints.NONE) {
+      // One recovery can open connections between all nodes. They must not all close at
+      // once, so each pair of endpoints has a phase of its own.
+      long pairSeed = (long) sourceEndpoint << Integer.SIZE | target;
+      scheduleIdleCheck(channel, new SplittableRandom(pairSeed).nextLong(IDLE_TIMEOUT_NANOS));
     }
-    return channelsByEndpoint.computeIfAbsent(
-        endpoint,
-        target ->
-            new RequestChannel(
-                loop,
-                connector,
-                map.getNode(Endpoints.getNodeId(target)).address(),
-                new Handshake(
-                    Handshake.Purpose.REQUESTS, map.getClusterId(), sourceEndpoint, target),
-                listener));
+    return channel;
   }
 
   /** Disables the channels whose endpoint is not in {@code map}, or has another address there. */
@@ -74,9 +78,15 @@ final class ChannelPool {
     channelsByEndpoint.values().forEach(RequestChannel::close);
   }
 
-  private void closeIdleConnections() {
-    channelsByEndpoint.values().forEach(RequestChannel::closeIfUnused);
-    loop.schedule(IDLE_TIMEOUT_NANOS, this::closeIdleConnections);
+  private void scheduleIdleCheck(RequestChannel channel, long delayNanos) {
+    loop.schedule(
+        delayNanos,
+        () -> {
+          if (channel.equals(channelsByEndpoint.get(channel.getEndpoint()))) {
+            channel.closeIfUnused();
+            scheduleIdleCheck(channel, IDLE_TIMEOUT_NANOS);
+          }
+        });
   }
 
   private static @Nullable NodeAddress findAddress(ClusterMap map, int endpoint) {

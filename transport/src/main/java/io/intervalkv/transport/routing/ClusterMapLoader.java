@@ -1,6 +1,7 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.cluster.NodeAddress;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -135,6 +136,9 @@ final class ClusterMapLoader implements RequestChannel.Listener {
       handleMapReply(channel.getAddress(), reply, frame.serverMicros());
     } else if (frame.reply() instanceof Reply.Failure failure) {
       failuresByAddress.put(channel.getAddress(), failure.message());
+      if (failure.code() == ErrorCode.PERMISSION_DENIED && !hasMap) {
+        handler.handleFailure(ConnectFailureHandler.Reason.AUTHENTICATION);
+      }
     }
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * reply that would reveal a new node, and could otherwise miss the replacement of all that it
  * knows.
  */
-final class MemberWatch implements RequestChannel.Listener {
+public final class MemberWatch implements RequestChannel.Listener {
   private static final RequestFrame WATCH_REQUEST =
       new RequestFrame(RequestFrame.MEMBER_WATCH_ID, 0, 0, new Request.GetClusterMap());
 
@@ -58,7 +58,7 @@ final class MemberWatch implements RequestChannel.Listener {
   }
 
   /** Returns the seeds, and then the other nodes of {@code map}. */
-  static List<NodeAddress> listAddresses(List<NodeAddress> seeds, ClusterMap map) {
+  public static List<NodeAddress> listAddresses(List<NodeAddress> seeds, ClusterMap map) {
     Set<NodeAddress> addresses = new LinkedHashSet<>(seeds);
     map.getNodes().forEach(node -> addresses.add(node.address()));
     return new ArrayList<>(addresses);

@@ -6,8 +6,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * A version that the cluster time has passed. A transaction that begins afterwards gets a higher
- * version. The bound follows from the lower bounds in replies and from the local monotonic clock;
- * the local wall clock and network delays cannot raise it. Confined to one event loop.
+ * version. The bound follows from the confirmed lower bounds in replies and from the local
+ * monotonic clock; the local wall clock and network delays cannot raise it. Confined to one event
+ * loop.
  */
 public final class PastVersionBound {
   /** A time service can accelerate the local monotonic clock by up to 1/10. */
@@ -16,26 +17,35 @@ public final class PastVersionBound {
   /** A lower bound then replaces it, so that a report of a wrong clock has no lasting effect. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** How far a valid version can be ahead of the lower bound of the node that selected it. */
+  /**
+   * How far a valid version can be ahead of the confirmed lower bound of the node that selected it.
+   */
   private static final long MAX_LEAD_MICROS =
-      Limits.MAX_TIME_UNCERTAINTY_MICROS + Limits.MAX_VERSION_LEAD_MICROS;
+      Limits.MAX_TIME_UNCERTAINTY_MICROS
+          + Limits.MAX_VERSION_LEAD_MICROS
+          + Limits.MAX_CLOCK_JUMP_MICROS;
 
   private final EventLoop loop;
   private long pastVersion;
   private long boundNanos;
 
+  /** The time from which a lower report replaces the bound. */
+  private long expiryNanos;
+
   PastVersionBound(EventLoop loop) {
     this.loop = loop;
   }
 
-  void addReport(long serverMicros, long nowNanos) {
+  void addReport(long serverMicros, long unconfirmedMicros, long nowNanos) {
     if (serverMicros <= 0) {
       return;
     }
-    long version = serverMicros - 1;
-    if (version > extrapolateVersion(nowNanos) || nowNanos - boundNanos > MAX_AGE_NANOS) {
-      pastVersion = version;
-      boundNanos = nowNanos;
+    long currentVersion = extrapolateVersion(nowNanos);
+    long confirmedVersion = serverMicros - unconfirmedMicros - 1;
+    if (confirmedVersion > currentVersion) {
+      setBound(confirmedVersion, nowNanos, MAX_AGE_NANOS);
+    } else if (serverMicros <= currentVersion && nowNanos - expiryNanos > 0) {
+      setBound(serverMicros - 1, nowNanos, MAX_AGE_NANOS);
     }
   }
 
@@ -49,11 +59,21 @@ public final class PastVersionBound {
       return 0;
     }
     long nowNanos = loop.getMonotonicNanos();
-    // The version is itself a report: some node's lower bound was within the maximum lead of it.
-    addReport(version - MAX_LEAD_MICROS, nowNanos);
+    long leadMicros = version - extrapolateVersion(nowNanos);
     long remainingNanos =
-        TimeUnit.MICROSECONDS.toNanos(Math.max(0, version - extrapolateVersion(nowNanos)));
-    return remainingNanos + remainingNanos / (DRIFT_DIVISOR - 1);
+        TimeUnit.MICROSECONDS.toNanos(Math.min(Math.max(0, leadMicros), MAX_LEAD_MICROS));
+    long delayNanos = remainingNanos + remainingNanos / (DRIFT_DIVISOR - 1);
+    if (leadMicros > MAX_LEAD_MICROS) {
+      // The version is itself a report: some node's lower bound was within the maximum lead of it.
+      setBound(version - MAX_LEAD_MICROS, nowNanos, delayNanos + MAX_AGE_NANOS);
+    }
+    return delayNanos;
+  }
+
+  private void setBound(long version, long nowNanos, long lifetimeNanos) {
+    pastVersion = version;
+    boundNanos = nowNanos;
+    expiryNanos = nowNanos + lifetimeNanos;
   }
 
   private long extrapolateVersion(long nowNanos) {

@@ -62,6 +62,10 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
   long deadlineNanos;
   final ShardRequester.ReplyHandler handler;
   final long sizeBytes;
+
+  /** How long a healthy leader may keep the request in the queue for an intent or a reservation. */
+  final long maxQueueNanos;
+
   private final boolean isTraced;
 
   /** The last trace that a node has returned. */
@@ -98,18 +102,14 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
     this.deadlineNanos = deadlineNanos;
     this.handler = handler;
     this.isTraced = handler.getTrace().isSampled();
+    this.maxQueueNanos = computeMaxQueueNanos(request);
     this.sizeBytes = estimateSizeBytes(request);
   }
 
-  /**
-   * Returns how long a healthy leader may keep the request in the queue for an intent or a
-   * reservation.
-   */
-  long getMaxQueueNanos() {
+  private static long computeMaxQueueNanos(Request request) {
     if (request instanceof Request.Reserve) {
       return FlowControlSettings.DEFAULT.maxQueueWaitNanos();
     }
-
     return request instanceof Request.Read read && read.claim() != null
         ? TimeUnit.MICROSECONDS.toNanos(read.claim().maxWaitMicros())
         : 0;
@@ -179,7 +179,7 @@ final class PendingRequest extends IntrusiveList.Node<PendingRequest> {
     // The delay triples each time, so that a slow leader gets few duplicates.
     long delayNanos = Math.max(MIN_RESEND_DELAY_NANOS, 4 * expectedDelayNanos);
     copy.resendNanos =
-        nowNanos + getMaxQueueNanos() + Math.max(delayNanos, 2 * (nowNanos - copy.firstSendNanos));
+        nowNanos + maxQueueNanos + Math.max(delayNanos, 2 * (nowNanos - copy.firstSendNanos));
     return copy.resendNanos;
   }
 

@@ -83,7 +83,7 @@ final class SearchRounds {
 
   private static long getQueueDelayNanos(PendingRequest request) {
     return request.request instanceof Request.Reserve
-        ? request.getMaxQueueNanos()
-        : Math.min(request.getMaxQueueNanos(), MAX_QUEUED_DELAY_NANOS);
+        ? request.maxQueueNanos
+        : Math.min(request.maxQueueNanos, MAX_QUEUED_DELAY_NANOS);
   }
 }

@@ -107,6 +107,10 @@ final class ShardRoute {
     return !requests.isEmpty();
   }
 
+  boolean isSilent() {
+    return silenceStartNanos != 0;
+  }
+
   long getSilenceNanos(long nowNanos) {
     return silenceStartNanos == 0 ? 0 : nowNanos - silenceStartNanos;
   }
@@ -194,7 +198,7 @@ final class ShardRoute {
     if (copy == null || !isFromLeader) {
       return;
     }
-    if (request.getMaxQueueNanos() == 0) {
+    if (request.maxQueueNanos == 0) {
       latency.addSample(nowNanos - copy.firstSendNanos, nowNanos);
     }
     if (source == leader) {

@@ -1,5 +1,6 @@
 package io.intervalkv.transport.routing;
 
+import io.intervalkv.protocol.access.OwnedIds;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
@@ -68,6 +69,7 @@ public final class ShardRouter implements ShardRequester {
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
   private long initialMinPreferredVersion;
+  private long ownerSeed = OwnedIds.NO_SEED;
   private long lastLeaderReplyNanos;
 
   /**
@@ -112,11 +114,17 @@ public final class ShardRouter implements ShardRequester {
   }
 
   /** Completes the router of a client, which then closes {@code loader} with itself. */
-  void startSession(long serverMicros, long minPreferredVersion, ClusterMapLoader loader) {
-    initialMinPreferredVersion = minPreferredVersion;
+  void startSession(long serverMicros, Reply.MapReply firstReply, ClusterMapLoader loader) {
+    initialMinPreferredVersion = firstReply.minPreferredVersion();
+    ownerSeed = firstReply.ownerSeed();
     initialLoader = loader;
     clock.addSample(serverMicros, loop.getMonotonicNanos());
     refresher.scheduleIdleSearch();
+  }
+
+  /** Returns a random id that the nodes attribute to the name of this session. */
+  public long createOwnedId() {
+    return OwnedIds.createId(loop.getRandom().nextLong(), ownerSeed);
   }
 
   public ClusterMap getClusterMap() {
@@ -216,8 +224,9 @@ public final class ShardRouter implements ShardRequester {
   }
 
   private boolean isUnavailable(ShardRoute route) {
-    return route.getSilenceNanos(loop.getMonotonicNanos())
-        > UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos();
+    return route.isSilent()
+        && route.getSilenceNanos(loop.getMonotonicNanos())
+            > UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos();
   }
 
   /** Returns whether the shard was unavailable when the router last had a request for it. */
@@ -493,7 +502,7 @@ public final class ShardRouter implements ShardRequester {
     public void handleReply(RequestChannel channel, ReplyFrame frame) {
       long nowNanos = loop.getMonotonicNanos();
       clock.addSample(frame.serverMicros(), nowNanos);
-      pastVersionBound.addReport(frame.serverMicros(), nowNanos);
+      pastVersionBound.addReport(frame.serverMicros(), frame.unconfirmedMicros(), nowNanos);
       refresher.recordEpoch(channel, frame.mapEpoch(), frame.lastNodeId());
       channel.getLoad().recordReply(frame, nowNanos);
       channel.lastReplyNanos = nowNanos;
@@ -593,7 +602,8 @@ public final class ShardRouter implements ShardRequester {
             INVALID_REQUEST,
             RESTORE_IN_PROGRESS,
             FEED_NOT_FOUND,
-            FEED_EXPIRED ->
+            FEED_EXPIRED,
+            PERMISSION_DENIED ->
             false;
       };
     }

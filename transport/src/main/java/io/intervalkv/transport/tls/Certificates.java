@@ -15,17 +15,7 @@ public final class Certificates {
   private Certificates() {}
 
   public static AccessRole getRole(X509Certificate certificate) throws CertificateException {
-    List<String> units;
-    try {
-      units =
-          new LdapName(certificate.getSubjectX500Principal().getName())
-              .getRdns().stream()
-                  .filter(attribute -> attribute.getType().equals("OU"))
-                  .map(attribute -> attribute.getValue().toString())
-                  .toList();
-    } catch (InvalidNameException exception) {
-      throw new CertificateException(exception);
-    }
+    List<String> units = listAttributes(certificate, "OU");
     AccessRole role = units.size() == 1 ? AccessRole.findRole(units.get(0)) : null;
     if (role == null) {
       throw new CertificateException(
@@ -33,6 +23,29 @@ public final class Certificates {
               + " has no role; expected one OU, which is monitor, client, proxy, administrator or node");
     }
     return role;
+  }
+
+  /** Returns what grants refer to: the subject's only common name (CN), or else the subject. */
+  public static String getName(X509Certificate certificate) throws CertificateException {
+    List<String> names = listAttributes(certificate, "CN");
+    return names.size() == 1 && !names.get(0).isEmpty()
+        ? names.get(0)
+        : certificate.getSubjectX500Principal().getName();
+  }
+
+  private static List<String> listAttributes(X509Certificate certificate, String type)
+      throws CertificateException {
+    try {
+      return new LdapName(certificate.getSubjectX500Principal().getName())
+          .getRdns().stream()
+              .filter(
+                  attribute ->
+                      attribute.getType().equals(type) && attribute.getValue() instanceof String)
+              .map(attribute -> attribute.getValue().toString())
+              .toList();
+    } catch (InvalidNameException exception) {
+      throw new CertificateException(exception);
+    }
   }
 
   public static void checkValidity(X509Certificate certificate) throws CertificateException {

@@ -101,7 +101,7 @@ final class RoleTrustManager implements X509TrustManager {
       throw describePathError(chain, Objects.requireNonNull(lastError));
     }
     return new TlsIdentity(
-        chain.get(0).getSubjectX500Principal().getName(),
+        Certificates.getName(chain.get(0)),
         Certificates.getRole(chain.get(0)),
         Collections.max(firstExpiringByPath, EXPIRY_ORDER));
   }

@@ -8,7 +8,7 @@ import java.time.Instant;
 /**
  * What a validated certificate chain grants, and until when.
  *
- * @param principal the subject of the holder's certificate
+ * @param principal the {@linkplain Certificates#getName name} in the holder's certificate
  * @param firstExpiringCertificate the holder's certificate, an intermediate one or the authority's
  */
 public record TlsIdentity(

@@ -226,7 +226,7 @@ class MultiplexerModelTest {
     }
 
     @Override
-    ChunkHandoff.Route routeChunk(ChunkFormat.Type type, int connectionId, BinaryReader body) {
+    RouteTable.Route routeChunk(ChunkFormat.Type type, int connectionId, BinaryReader body) {
       return findRoute(connectionId);
     }
 

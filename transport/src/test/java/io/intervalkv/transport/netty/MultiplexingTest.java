@@ -236,6 +236,26 @@ class MultiplexingTest {
     assertThat(late.loop.group.sumSocketWriteCounts()).isEqualTo(initialWriteCount + 1);
   }
 
+  /** The previous test publishes its round itself, because a late timer would end the wait. */
+  @Test
+  void publishesARoundUntilTheIterationOfItsDeadlineHasEnded() {
+    NettyEventLoop loop = clientLoops.get(0);
+    long distantNanos = loop.getMonotonicNanos() + TimeUnit.HOURS.toNanos(1);
+    runIteration(loop, () -> loop.deferRequests(distantNanos));
+    assertThat(loop.poller.getUnfinishedRoundNanos()).isEqualTo(distantNanos);
+
+    CompletableFuture<Void> deadline = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          long delayNanos = TimeUnit.MILLISECONDS.toNanos(20);
+          loop.deferRequests(loop.getMonotonicNanos() + delayNanos);
+          loop.schedule(delayNanos, () -> deadline.complete(null));
+        });
+    deadline.join();
+    runIteration(loop, () -> {});
+    assertThat(loop.poller.getUnfinishedRoundNanos()).isEqualTo(Long.MAX_VALUE);
+  }
+
   @Test
   void reportsTheBacklogOfAnotherLoopOnTheReplicationSocket() throws Exception {
     try (ServerSocket silentNode = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {

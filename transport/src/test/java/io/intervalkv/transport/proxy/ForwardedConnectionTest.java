@@ -122,7 +122,7 @@ class ForwardedConnectionTest {
             List.of(new NodeInfo(1, new NodeAddress("node1", 7400), "zone", 1)),
             new ShardInfo(0, HashRange.EMPTY, replicas),
             List.of(new ShardInfo(1, new HashRange(0, HashRange.SPACE_SIZE), replicas)));
-    ReplyFrame frame = new ReplyFrame(1, 1, 300, 3, 0, true, new Reply.MapReply(map));
+    ReplyFrame frame = new ReplyFrame(1, 1, 0, 300, 3, 0, true, new Reply.MapReply(map));
     byte[] nodeBytes = frame.encodeToBytes(sessionVersion + 1);
 
     route.nodeListener.handleFrame(new BinaryReader(nodeBytes, sessionVersion + 1));
@@ -166,7 +166,8 @@ class ForwardedConnectionTest {
     }
 
     int forwardThreshold(int nodeThreshold) {
-      var frame = new ReplyFrame(1, 1, 300, 3, nodeThreshold, true, new Reply.ReadReply(List.of()));
+      var frame =
+          new ReplyFrame(1, 1, 0, 300, 3, nodeThreshold, true, new Reply.ReadReply(List.of()));
       nodeListener.handleFrame(new BinaryReader(frame.encodeToBytes()));
       ReplyFrame copy = ReplyFrame.decode(new BinaryReader(session.lastFrame));
       assertThat(copy)
@@ -178,7 +179,8 @@ class ForwardedConnectionTest {
 
     void sendReply(long requestId, Reply reply) {
       nodeListener.handleFrame(
-          new BinaryReader(new ReplyFrame(requestId, 1, 300, 3, 0, true, reply).encodeToBytes()));
+          new BinaryReader(
+              new ReplyFrame(requestId, 1, 0, 300, 3, 0, true, reply).encodeToBytes()));
     }
 
     void sendReply(int sizeBytes) {

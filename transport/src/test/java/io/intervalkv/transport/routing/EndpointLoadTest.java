@@ -38,6 +38,6 @@ class EndpointLoadTest {
   }
 
   private static ReplyFrame createReply(int admissionThreshold) {
-    return new ReplyFrame(1, 1, 1, 3, admissionThreshold, false, new Reply.ReadReply(List.of()));
+    return new ReplyFrame(1, 1, 0, 1, 3, admissionThreshold, false, new Reply.ReadReply(List.of()));
   }
 }

@@ -193,6 +193,7 @@ public final class ScriptedCluster implements Connector {
           new ReplyFrame(
                   requestId,
                   serverMicros,
+                  0,
                   getMap().getEpoch(),
                   getMap().getLastNodeId(),
                   admissionThreshold,

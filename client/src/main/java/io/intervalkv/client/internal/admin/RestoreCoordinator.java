@@ -62,6 +62,10 @@ final class RestoreCoordinator implements RestoreRun {
   public CompletableFuture<RestoreRecord> joinWriting(String backupId) {
     return runStep(
         record -> {
+          if (record.phase() == Phase.COMPLETE && record.jobId() == joinedRecord.jobId()) {
+            // Its owner may not have unlocked all shards yet.
+            return copyRecord(record);
+          }
           if (record.phase() != Phase.WRITING || record.equals(joinedRecord)) {
             return completedFuture(record);
           }
@@ -117,9 +121,8 @@ final class RestoreCoordinator implements RestoreRun {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // It fails only if the session is closed.
   public void close() {
-    runOnLoop(() -> session.getRouter().setRestoreRunId(RestoreRecord.NO_RUN_ID));
+    session.submitTask(() -> session.getRouter().setRestoreRunId(RestoreRecord.NO_RUN_ID));
   }
 
   private CompletableFuture<RestoreRecord> checkRecord(
@@ -210,11 +213,13 @@ final class RestoreCoordinator implements RestoreRun {
   private CompletableFuture<RestoreRecord> runStep(
       Function<RestoreRecord, CompletableFuture<RestoreRecord>> step) {
     CompletableFuture<RestoreRecord> record =
-        runOnLoop(
-                () -> {
+        session
+            .<Long>submitCall(
+                result -> {
                   if (runId == RestoreRecord.NO_RUN_ID) {
                     runId = session.getLoop().getRandom().nextLong(1, Long.MAX_VALUE);
                   }
+                  result.complete(runId);
                 })
             .thenCompose(ignored -> sendToFirstShard(RestoreRecord.INITIAL));
     return session.wrapCall(record.thenCompose(step));
@@ -252,10 +257,8 @@ final class RestoreCoordinator implements RestoreRun {
 
   /** Offers {@code record} to one shard, and returns the record that it has afterwards. */
   private CompletableFuture<RestoreRecord> sendRecord(int shardId, RestoreRecord record) {
-    CompletableFuture<RestoreRecord> result = new CompletableFuture<>();
-    session.submitOperation(
-        result,
-        () ->
+    return session.submitCall(
+        result ->
             Replies.requestReply(
                 session,
                 "the restore",
@@ -265,29 +268,22 @@ final class RestoreCoordinator implements RestoreRun {
                 Reply.RestoreReply.class,
                 reply -> result.complete(reply.record()),
                 result::completeExceptionally));
-    return result;
   }
 
   /** Sends a committed record to all shards, and selects the run id that they then accept. */
   private CompletableFuture<RestoreRecord> copyRecord(RestoreRecord record) {
     long acceptedRunId = record.isLocked() ? runId : RestoreRecord.NO_RUN_ID;
     return CompletableFuture.allOf(
-            session.getPublishedMap().getDataShards().stream()
-                .map(shard -> sendRecord(shard.shardId(), record))
+            session.listDataShardIds().stream()
+                .map(shardId -> sendRecord(shardId, record))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenCompose(ignored -> runOnLoop(() -> session.getRouter().setRestoreRunId(acceptedRunId)))
-        .thenApply(ignored -> record);
-  }
-
-  private CompletableFuture<Boolean> runOnLoop(Runnable task) {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    session.submitOperation(
-        result,
-        () -> {
-          task.run();
-          result.complete(true);
-        });
-    return result;
+        .thenCompose(
+            ignored ->
+                session.submitCall(
+                    result -> {
+                      session.getRouter().setRestoreRunId(acceptedRunId);
+                      result.complete(record);
+                    }));
   }
 
   private static RestoreRefusedException createTakeoverRefusal() {

@@ -3,28 +3,33 @@ package io.intervalkv.client.internal.admin;
 import io.intervalkv.client.Administration;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.NetworkCounters;
+import io.intervalkv.client.PermissionDeniedException;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.UndecidedTransactions;
-import io.intervalkv.client.internal.future.Futures;
 import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.client.internal.snapshot.PinCall;
 import io.intervalkv.client.internal.snapshot.PinnedSnapshotHandle;
 import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
+import io.intervalkv.protocol.access.AccessLevel;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.CounterNames;
+import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.routing.NonceRetry;
 import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Implements the administrative methods of a session. */
 public final class SessionAdministration implements Administration, ToolAccess {
@@ -36,15 +41,13 @@ public final class SessionAdministration implements Administration, ToolAccess {
 
   @Override
   public ClusterStatus getClusterStatus() {
-    session.checkBlockingAllowed();
-    return Futures.awaitResult(getClusterStatusAsync());
+    return awaitOperation(result -> StatusQueries.queryNodes(session, result));
   }
 
   @Override
   public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
-    CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
-    session.submitOperation(result, () -> new StatusQuery(session, result).sendRequests());
-    return session.wrapCall(result);
+    return session.wrapCall(
+        session.submitCall(result -> StatusQueries.queryNodes(session, result)));
   }
 
   @Override
@@ -60,6 +63,24 @@ public final class SessionAdministration implements Administration, ToolAccess {
     return awaitOperation(result -> sendMapChange(request, "the finalization", result));
   }
 
+  @Override
+  public long estimateClusterMicros() {
+    return this.<Long>awaitOperation(
+        result -> result.complete(session.getRouter().getServerMicros()));
+  }
+
+  @Override
+  public ClusterMap setGrant(String name, String namespace, AccessLevel level) {
+    Request request = new Request.SetGrant(name, namespace, level, Request.Guarded.NO_NONCE);
+    return awaitOperation(result -> sendMapChange(request, "the change of the grant", result));
+  }
+
+  @Override
+  public ClusterMap setRevoked(String name, boolean isRevoked) {
+    Request request = new Request.SetRevocation(name, isRevoked, Request.Guarded.NO_NONCE);
+    return awaitOperation(result -> sendMapChange(request, "the revocation", result));
+  }
+
   private void sendMapChange(
       Request request, String description, CompletableFuture<ClusterMap> result) {
     int shardId = ClusterMap.METADATA_SHARD_ID;
@@ -69,6 +90,9 @@ public final class SessionAdministration implements Administration, ToolAccess {
               if (reply instanceof Reply.MapReply mapReply) {
                 session.getRouter().updateClusterMap(mapReply.map());
                 result.complete(mapReply.map());
+              } else if (Replies.hasErrorCode(reply, ErrorCode.PERMISSION_DENIED)) {
+                result.completeExceptionally(
+                    new PermissionDeniedException(((Reply.Failure) reply).message()));
               } else {
                 result.completeExceptionally(
                     new DatabaseException(
@@ -126,12 +150,7 @@ public final class SessionAdministration implements Administration, ToolAccess {
   }
 
   private <T> T awaitOperation(Consumer<CompletableFuture<T>> operation) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    return session.awaitCall(
-        () -> {
-          session.submitOperation(result, () -> operation.accept(result));
-          return result;
-        });
+    return session.awaitCall(() -> session.submitCall(operation));
   }
 
   @Override
@@ -140,7 +159,8 @@ public final class SessionAdministration implements Administration, ToolAccess {
       throw new IllegalArgumentException("minAge=" + minAge + " is negative");
     }
     long minAgeMillis = minAge.toMillis();
-    return awaitOperation(result -> new UndecidedQuery(session, result).sendRequests(minAgeMillis));
+    return awaitOperation(
+        result -> StatusQueries.queryUndecidedVotes(session, minAgeMillis, result));
   }
 
   @Override
@@ -149,8 +169,19 @@ public final class SessionAdministration implements Administration, ToolAccess {
   }
 
   @Override
-  public boolean isShardUnavailable(int shardId) {
-    return session.getRouter().isShardUnavailable(shardId);
+  public @Nullable DatabaseOverloadedException refuseExcessCall() {
+    return session.getLimiter().refuseExcessCall(/* memory= */ null);
+  }
+
+  @Override
+  public void setOutageCapacityCheck(BooleanSupplier capacityCheck) {
+    session.getLimiter().setOutageCapacityCheck(capacityCheck);
+  }
+
+  @Override
+  public long createPinId() {
+    return this.<Long>awaitOperation(
+        result -> result.complete(session.getRouter().createOwnedId()));
   }
 
   @Override

@@ -9,13 +9,17 @@ import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +28,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AccessSet {
   private final Map<Key, KeyEntry> entriesByKey = new LinkedHashMap<>();
+
+  /**
+   * The written keys without the deleted ones, by partition and sort key, from the first scan on.
+   */
+  private @Nullable Map<Key, NavigableMap<byte[], KeyEntry>> writtenRows;
+
   private @Nullable ScanRange firstScanRange;
+  private int scanCount;
   private int pageCount;
   private int distinctScanCount;
   private long sizeBytes;
@@ -69,14 +80,39 @@ public final class AccessSet {
   /** Returns a scan that sees the writes which are buffered now. */
   public synchronized ScanCall createScan(ScanQuery query) {
     checkNotSealed();
-    firstScanRange = firstScanRange == null ? query.range() : firstScanRange;
+    ScanRange range = query.range();
+    if (writtenRows == null) {
+      firstScanRange = range;
+      writtenRows = new HashMap<>();
+      entriesByKey.values().forEach(this::indexWrite);
+    }
     Map<Key, BufferedWrite> writesByKey = new LinkedHashMap<>();
-    for (KeyEntry entry : entriesByKey.values()) {
-      if (entry.write != null && query.range().contains(entry.key)) {
-        writesByKey.put(entry.key, entry.write);
+    NavigableMap<byte[], KeyEntry> rows = writtenRows.get(range.partition());
+    if (rows != null && !range.isEmpty()) {
+      rows = rows.tailMap(range.startSort(), true);
+      rows = range.endSort() == null ? rows : rows.headMap(range.endSort(), false);
+      for (KeyEntry entry : (query.isReverse() ? rows.descendingMap() : rows).values()) {
+        writesByKey.put(entry.key, getWrite(entry));
+        if (writesByKey.size() > query.limit()) {
+          break; // These fill the page, and show that it has a continuation.
+        }
       }
     }
-    return new ScanCall(query, writesByKey, this);
+    return new ScanCall(query, writesByKey, scanCount++, this);
+  }
+
+  synchronized boolean wasDeleted(Key key, int scanIndex) {
+    KeyEntry entry = entriesByKey.get(key);
+    return entry != null && entry.wasDeleted(scanIndex);
+  }
+
+  private void indexWrite(KeyEntry entry) {
+    if (writtenRows != null && entry.write != null) {
+      writtenRows
+          .computeIfAbsent(
+              entry.key.withSort(new byte[0]), partition -> new TreeMap<>(Arrays::compareUnsigned))
+          .compute(entry.key.getSort(), (sort, old) -> getWrite(entry).isDelete() ? null : entry);
+    }
   }
 
   /** Counts all {@code pageRanges} toward the limits, or none of them if that exceeds a limit. */
@@ -113,7 +149,8 @@ public final class AccessSet {
     } else {
       reserveCapacity(0, (long) write.getPayloadBytes() - getWrite(entry).getPayloadBytes());
     }
-    entry.write = write;
+    entry.setWrite(write, scanCount);
+    indexWrite(entry);
     hasWrites = true;
   }
 

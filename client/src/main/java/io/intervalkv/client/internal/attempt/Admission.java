@@ -69,6 +69,11 @@ public final class Admission extends AdmissionQueues.Waiter {
   /** What the attempt has taken from the {@link BurstBudget}. */
   private int tokenCount;
 
+  /** The time at which a commit that is not large was admitted, or 0. */
+  private long commitStartNanos;
+
+  private long shardMask;
+
   private int largeCommitBytes;
   private EventLoop.@Nullable Timer largeCommitTimer;
 
@@ -112,7 +117,8 @@ public final class Admission extends AdmissionQueues.Waiter {
 
   /** Like {@link #tryAdmit}. */
   public <T> boolean tryAdmitShards(Collection<T> accesses, ToIntFunction<T> shardIdGetter) {
-    return tryAdmitAccesses(accesses, shardIdGetter, /* isRead= */ true);
+    return checkOutageCapacity(accesses, shardIdGetter)
+        && tryAdmitAccesses(accesses, shardIdGetter, /* isRead= */ true);
   }
 
   /** Like {@link #tryAdmit}. If no read was admitted, the commit also needs a token. */
@@ -121,6 +127,9 @@ public final class Admission extends AdmissionQueues.Waiter {
       return true;
     }
     Collection<KeyEntry> entries = accesses.getEntries();
+    if (!checkOutageCapacity(entries, this::findShardId)) {
+      return false;
+    }
     int weightedBytes = accesses.computeWeightedBytes();
     isBulk = weightedBytes >= FlowControlSettings.DEFAULT.minReservedBytes();
     if (isBulk && (!limiter.hasLargeCommitCapacity() || isQueuedBehind(LARGE_COMMITS))) {
@@ -141,6 +150,11 @@ public final class Admission extends AdmissionQueues.Waiter {
       largeCommitBytes = weightedBytes;
       limiter.addLargeCommitBytes(weightedBytes);
       largeCommitTimer = session.schedule(MAX_LARGE_COMMIT_NANOS, this::releaseLargeCommit);
+    } else {
+      commitStartNanos = session.getNowNanos();
+      for (KeyEntry entry : entries) {
+        shardMask |= 1L << findShardId(entry);
+      }
     }
     return true;
   }
@@ -167,6 +181,9 @@ public final class Admission extends AdmissionQueues.Waiter {
   /** Reports the result of the commit. */
   public void finishCommit() {
     releaseLargeCommit();
+    if (commitStartNanos != 0) {
+      limiter.window.recordCommit(session.getNowNanos() - commitStartNanos, shardMask);
+    }
     if (tokenCount > 0) {
       limiter.burstBudget.returnTokens(tokenCount, session.getNowNanos());
       limiter.queues.wakeQueue(limiter.queues.hasWaiters(BURST) ? BURST : SILENT_SHARD_BURST);
@@ -180,6 +197,20 @@ public final class Admission extends AdmissionQueues.Waiter {
       limiter.addLargeCommitBytes(-largeCommitBytes);
       limiter.queues.wakeQueue(LARGE_COMMITS);
     }
+  }
+
+  /** Also applies to an admitted attempt, which would otherwise wait until its deadline. */
+  private <T> boolean checkOutageCapacity(Collection<T> accesses, ToIntFunction<T> shardIdGetter) {
+    if (limiter.hasOutageCapacity() || session.isClosed()) {
+      return true;
+    }
+    for (T access : accesses) {
+      int shardId = shardIdGetter.applyAsInt(access);
+      if (session.getRouter().isShardUnavailable(shardId)) {
+        return recordMissing(new Resource(Cause.OUTAGE, shardId, false));
+      }
+    }
+    return true;
   }
 
   private <T> boolean tryAdmitAccesses(

@@ -36,6 +36,7 @@ public final class AttemptContext {
   /** Sorted. The keys could take megabytes, and a collision only claims a key exclusively. */
   private int[] writtenKeyHashes = {};
 
+  private @Nullable Key conflictKey;
   private @Nullable Key rejectedCounterKey;
 
   /**
@@ -81,6 +82,7 @@ public final class AttemptContext {
   /** Records that an attempt with these exclusive writes lost against another transaction. */
   public void recordConflict(CommitResult.Aborted aborted, Set<Key> attemptKeys) {
     conflictCount++;
+    conflictKey = aborted.key();
     // An attempt that aborts in a read may not have reached its writes.
     if (!attemptKeys.isEmpty()) {
       writtenKeyHashes = attemptKeys.stream().mapToInt(Key::hashCode).sorted().toArray();
@@ -116,6 +118,11 @@ public final class AttemptContext {
   /** Protects all later attempts, whatever the conflict count. */
   void protectRetries() {
     isProtectionRequested = true;
+  }
+
+  /** Returns whether this is an unprotected retry after a conflict on {@code key}. */
+  boolean isConflictKey(Key key) {
+    return key.equals(conflictKey) && !isProtected();
   }
 
   boolean wasWritten(Key key) {

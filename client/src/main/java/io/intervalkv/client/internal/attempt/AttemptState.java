@@ -8,10 +8,8 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.transport.diagnostics.Stage;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +71,7 @@ public abstract class AttemptState {
   }
 
   private void handleCancellation() {
-    session.submitOperation(
-        CompletableFuture.completedFuture(null),
+    session.submitTask(
         () ->
             reader.failReader(
                 new TransactionAbortedException(CommitGate.CANCELLED, attemptNumber)));
@@ -118,20 +115,21 @@ public abstract class AttemptState {
   public TransactionId getOrCreateId(IntSupplier homeSelector) {
     TransactionId result = id;
     if (result == null) {
-      RandomGenerator random = session.getLoop().getRandom();
       Key firstKey = accesses.getFirstKey();
       int homePosition = firstKey == null ? homeSelector.getAsInt() : firstKey.getHashPosition();
       result =
           new TransactionId(
               session.getClusterId(),
               new AttemptId(
-                  session.getRouter().getCreationMicros(), random.nextLong(), homePosition));
+                  session.getRouter().getCreationMicros(),
+                  session.getRouter().createOwnedId(),
+                  homePosition));
       id = result;
     }
     return result;
   }
 
   public DeferralPolicy getDeferralPolicy() {
-    return context.contention.deferralPolicy();
+    return context.contention.deferralPolicy;
   }
 }

@@ -12,6 +12,7 @@ import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.client.internal.session.ShardTable;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.SmallList;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.IntentClaim.ReadMode;
@@ -50,9 +51,16 @@ public final class ConsistentReader {
   private final List<KeyEntry> sentEntries = new ArrayList<>();
   private final List<KeyEntry> unsentEntries = new ArrayList<>();
   private final List<ScanCall> scans = new ArrayList<>();
+  private final List<ScanCall> unsentScans = new ArrayList<>();
+
+  /** Null before the first scan. */
+  private @Nullable ScanHistory scanHistory;
 
   /** While one of these requests is pending, the router references the attempt's values. */
   private final List<Long> requestIds = new ArrayList<>();
+
+  /** The first {@link #requestIds}, which belong to cancelled scopes. */
+  private int cancelledRequestCount;
 
   private Scope scope;
 
@@ -70,7 +78,7 @@ public final class ConsistentReader {
 
   private long queueStartNanos;
 
-  /** What the attempt has claimed before its first scan; see {@link ContendedRanges}. */
+  /** What the attempt has claimed before its first scan; see {@link WritePredictor}. */
   private @Nullable KeyEntry rangeEntry;
 
   private @Nullable Throwable failure;
@@ -131,7 +139,10 @@ public final class ConsistentReader {
 
   public void startScan(ScanCall call, long deadlineNanos) {
     if (tryAddCall(call, deadlineNanos)) {
+      scanHistory = scanHistory == null ? new ScanHistory() : scanHistory;
+      call.isRepetition = scanHistory.addRange(call.query.range());
       scans.add(call);
+      unsentScans.add(call);
       advanceCalls();
     }
   }
@@ -158,11 +169,13 @@ public final class ConsistentReader {
   void cancelCalls() {
     requestIds.forEach(session.getRouter()::abandonRequest);
     requestIds.clear();
+    cancelledRequestCount = 0;
     if (!pendingCalls.isEmpty()) {
       discardUnobservedReads();
       unsentEntries.forEach(entry -> entry.isRequested = false);
       unsentEntries.clear();
       scans.removeIf(scan -> !scan.isObserved());
+      unsentScans.clear();
       failCalls(createEndedException());
     }
   }
@@ -174,6 +187,7 @@ public final class ConsistentReader {
   /** Abandons the requests in flight, and marks everything that was not observed as unsent. */
   private void discardUnobservedReads() {
     scope.cancelRequests();
+    cancelledRequestCount = requestIds.size();
     scope = new Scope(scope.deadlineNanos, scope.options);
     queuedEntry = null;
     minValidThrough = Long.MAX_VALUE;
@@ -186,10 +200,12 @@ public final class ConsistentReader {
       }
     }
     sentEntries.removeIf(entry -> !entry.isObserved);
+    unsentScans.clear();
     for (ScanCall scan : scans) {
-      scan.isRequested = scan.isObserved();
       if (scan.isObserved()) {
         minValidThrough = Math.min(minValidThrough, scan.getValidThrough());
+      } else {
+        unsentScans.add(scan);
       }
     }
   }
@@ -219,10 +235,14 @@ public final class ConsistentReader {
    * calls, or complete them recursively.
    */
   private void completeCalls() {
+    requestIds.subList(cancelledRequestCount, requestIds.size()).clear();
     List<Runnable> completions = new ArrayList<>(pendingCalls.size());
     while (!pendingCalls.isEmpty()) {
-      completions.add(
-          pendingCalls.remove().prepareCompletion(readVersion, this::forgetUnusedReads));
+      PendingCall<?> call = pendingCalls.remove();
+      completions.add(call.prepareCompletion(readVersion, this::forgetUnusedReads));
+      if (call instanceof ScanCall scan && scan.returnedRange != null) {
+        Objects.requireNonNull(scanHistory).addObservedScan(scan);
+      }
     }
     completions.forEach(Runnable::run);
   }
@@ -272,8 +292,17 @@ public final class ConsistentReader {
     long delayNanos =
         version == awaitedVersion ? 0 : session.versions.computeAcknowledgementDelayNanos(version);
     if (delayNanos > 0) {
+      PendingCall<?> call = pendingCalls.element();
       session.versions.scheduleAcknowledgement(
-          delayNanos, () -> resumeCalls(version), this::failReader);
+          delayNanos,
+          call.deadlineNanos,
+          () -> resumeCalls(version),
+          error -> {
+            // A later reply may have ended the delay.
+            if (pendingCalls.contains(call)) {
+              failReader(error);
+            }
+          });
     }
     return delayNanos == 0;
   }
@@ -286,7 +315,8 @@ public final class ConsistentReader {
   }
 
   private void sendFirstReads() {
-    if (unsentEntries.isEmpty()) {
+    if (unsentEntries.isEmpty()
+        || (queuedEntry != null && unsentEntries.stream().anyMatch(entry -> entry.isClaimed))) {
       return;
     }
     List<KeyEntry> claimedEntries = new ArrayList<>();
@@ -296,9 +326,6 @@ public final class ConsistentReader {
       }
     }
     if (!claimedEntries.isEmpty()) {
-      if (queuedEntry != null) {
-        return;
-      }
       queuedEntry = intents.selectQueuedEntry(claimedEntries);
       queueStartNanos = session.getNowNanos();
       if (queuedEntry != null && claimedEntries.size() > 1) {
@@ -334,19 +361,17 @@ public final class ConsistentReader {
   }
 
   private void sendFirstScans() {
-    if (scans.isEmpty()) {
+    if (unsentScans.isEmpty()) {
       return;
     }
     claimFirstRange();
     if (queuedEntry != null && (queuedEntry.equals(rangeEntry) || intents.shouldClaimRanges())) {
       return;
     }
-    for (ScanCall scan : scans.stream().filter(candidate -> !candidate.isRequested).toList()) {
-      scan.isRepetition =
-          scans.stream().anyMatch(other -> other.isRequested && other.hasRangeOf(scan));
-      scan.isRequested = true;
-      scan.skipOverwrittenRows(scans);
-      sendScan(scan, scan.selectVersion(scans));
+    List<ScanCall> dueScans = List.copyOf(unsentScans);
+    unsentScans.clear();
+    for (ScanCall scan : dueScans) {
+      sendScan(scan, Objects.requireNonNull(scanHistory).prepareScan(scan));
     }
   }
 
@@ -354,17 +379,14 @@ public final class ConsistentReader {
   private void claimFirstRange() {
     ScanCall scan = scans.get(0);
     if (rangeEntry != null
-        || scan.isRequested
+        || !scan.equals(unsentScans.get(0))
         || queuedEntry != null
         || intents.getOwnerId() != IntentClaim.NO_OWNER) {
       return;
     }
     Key key =
-        context
-            .contention
-            .writePredictor()
-            .contendedRanges
-            .findClaimKey(context.getKind(), scan.query.range(), session.getNowNanos());
+        context.contention.writePredictor.findClaimKey(
+            context.getKind(), scan.query.range(), session.getNowNanos());
     if (key != null) {
       rangeEntry = new KeyEntry(key);
       rangeEntry.isClaimed = true;
@@ -554,7 +576,7 @@ public final class ConsistentReader {
 
   /** Reads the entries of one shard. */
   private final class EntryRead extends KeyRead {
-    private final List<KeyEntry> entries = new ArrayList<>(2);
+    private SmallList<KeyEntry> entries = SmallList.getEmpty();
     private final boolean isFirstRead;
     private int claimedKeyCount;
 
@@ -564,21 +586,23 @@ public final class ConsistentReader {
     }
 
     void addEntry(KeyEntry entry) {
-      entries.add(entry);
+      entries = entries.appendElement(entry);
       claimedKeyCount += isFirstRead && entry.isClaimed ? 1 : 0;
     }
 
     void sendEntries(ReadMode readMode) {
       IntentClaim claim = null;
       if (claimedKeyCount > 0 && failure == null) {
-        entries.sort(KeyEntry.CLAIM_ORDER);
+        if (entries.size() > 1) {
+          entries.sort(KeyEntry.CLAIM_ORDER);
+        }
         claim =
             intents.createClaim(
                 shardId, entries, queuedEntry != null, readMode, scope.deadlineNanos);
       }
-      List<Key> keys = new ArrayList<>(entries.size());
-      for (KeyEntry entry : entries) {
-        keys.add(entry.key);
+      SmallList<Key> keys = SmallList.getEmpty();
+      for (int index = 0; index < entries.size(); index++) {
+        keys = keys.appendElement(entries.get(index).key);
       }
       startRead(keys, claim, claimedKeyCount);
     }

@@ -26,6 +26,12 @@ public final class IntentSet {
   /** A request takes about two round trips: one to the leader and one for replication. */
   private static final int SHORT_WAIT_REQUEST_COUNT = 5;
 
+  /**
+   * A healthy owner keeps an intent for one round of reads. A longer wait is probably behind one
+   * that is stalled or waits itself, and costs more than the abort that it may prevent.
+   */
+  private static final int TENTATIVE_WAIT_REQUEST_COUNT = 2;
+
   private static final int MAX_SHORT_WAIT_DOUBLING_COUNT = 10;
 
   /** Later refusals double the short wait, which bounds the turns that an attempt gives up. */
@@ -87,10 +93,7 @@ public final class IntentSet {
     lastReadCall = call;
     if (readCallCount++ == 0) {
       writeHistory =
-          context
-              .contention
-              .writePredictor()
-              .findHistory(context.getKind(), context.getStartNanos());
+          context.contention.writePredictor.findHistory(context.getKind(), context.getStartNanos());
     }
   }
 
@@ -119,20 +122,15 @@ public final class IntentSet {
     if (result instanceof CommitResult.Aborted aborted && isConflict(aborted.reason())) {
       ScanRange range = accesses.findRangeOfWrite(aborted.key());
       if (range != null) {
-        context
-            .contention
-            .writePredictor()
-            .contendedRanges
-            .addRange(context.getKind(), range, session.getNowNanos());
+        context.contention.writePredictor.recordRangeConflict(
+            context.getKind(), range, session.getNowNanos());
       }
       if (readCallCount >= LONG_ATTEMPT_CALL_COUNT) {
         context.protectRetries();
       }
       writeHistory =
-          context
-              .contention
-              .writePredictor()
-              .recordConflict(context.getKind(), session.getNowNanos());
+          context.contention.writePredictor.recordConflict(
+              context.getKind(), session.getNowNanos());
     }
     if (writeHistory != null && isBodyComplete) {
       writeHistory.recordAttempt(accesses.getEntries());
@@ -149,8 +147,8 @@ public final class IntentSet {
 
   /**
    * Returns the entry that may wait long, or null: the only claimed one, or else the one with the
-   * longest known queue, whose refusal would waste the turns on the others. There is none while the
-   * attempt holds an intent.
+   * longest known queue, whose refusal would waste the turns on the others, or else that of the
+   * last conflict, which probably has an owner. There is none while the attempt holds an intent.
    */
   @Nullable KeyEntry selectQueuedEntry(List<KeyEntry> claimedEntries) {
     if (!shardIds.isEmpty()) {
@@ -163,13 +161,24 @@ public final class IntentSet {
     KeyEntry selected = null;
     long maxWaitNanos = 0;
     for (KeyEntry entry : claimedEntries) {
-      long waitNanos = context.contention.hotKeys().getWaitNanos(entry.key, nowNanos);
+      long waitNanos = context.contention.getWaitNanos(entry.key, nowNanos);
       if (waitNanos > maxWaitNanos && !isTentative(entry)) {
         maxWaitNanos = waitNanos;
+        selected = entry;
+      } else if (selected == null
+          && entry.isExclusive
+          && context.isConflictKey(entry.key)
+          && canAffordExtraRequests()) {
         selected = entry;
       }
     }
     return selected;
+  }
+
+  /** A request that only shortens the waits of others would cost a saturated session commits. */
+  private boolean canAffordExtraRequests() {
+    return !session.getLimiter().window.isSaturated()
+        && session.getTimeoutNanos(context.getOptions()) >= MIN_TENTATIVE_TIMEOUT_NANOS;
   }
 
   private boolean isTentative(KeyEntry claimedEntry) {
@@ -190,7 +199,7 @@ public final class IntentSet {
       @Nullable KeyEntry queuedEntry,
       long deadlineNanos) {
     queueDelayNanos = 0;
-    if (shardIds.isEmpty() && !context.contention.hotKeys().isEmpty()) {
+    if (shardIds.isEmpty() && !context.contention.hotKeyWaitNanos.isEmpty()) {
       long waitNanos =
           Math.max(
               findMaxWaitNanos(sentEntries, queuedEntry),
@@ -205,8 +214,7 @@ public final class IntentSet {
     long maxWaitNanos = 0;
     for (KeyEntry entry : entries) {
       if (!entry.equals(excludedEntry)) {
-        maxWaitNanos =
-            Math.max(maxWaitNanos, context.contention.hotKeys().getWaitNanos(entry.key, nowNanos));
+        maxWaitNanos = Math.max(maxWaitNanos, context.contention.getWaitNanos(entry.key, nowNanos));
       }
     }
     return maxWaitNanos;
@@ -226,7 +234,7 @@ public final class IntentSet {
   }
 
   private void recordHotKey(Key key, long waitNanos) {
-    context.contention.hotKeys().addKey(key, waitNanos, session.getNowNanos());
+    context.contention.hotKeyWaitNanos.putValue(key, waitNanos, session.getNowNanos());
   }
 
   private long computeLongWaitNanos(long deadlineNanos) {
@@ -234,12 +242,13 @@ public final class IntentSet {
     return remainingNanos - remainingNanos / RESERVED_TIMEOUT_DIVISOR;
   }
 
+  private long computeWaitNanos(int requestCount) {
+    return Math.max(MIN_SHORT_WAIT_NANOS, requestCount * session.getRouter().getMeanLatencyNanos());
+  }
+
   /** Returns how long a request may wait for one key while the attempt holds others. */
   private long getShortWaitNanos() {
-    long waitNanos =
-        Math.max(
-            MIN_SHORT_WAIT_NANOS,
-            SHORT_WAIT_REQUEST_COUNT * session.getRouter().getMeanLatencyNanos());
+    long waitNanos = computeWaitNanos(SHORT_WAIT_REQUEST_COUNT);
     // A refusal releases all intents, so without this growth it could starve a long transaction.
     int doublingCount =
         (context.isProtected() ? context.getConflictCount() : 0)
@@ -257,8 +266,10 @@ public final class IntentSet {
       boolean isLongWait,
       ReadMode readMode,
       long deadlineNanos) {
+    int claimedKeyCount = 0;
     int plainKeyCount = 0;
     for (int index = 0; index < entries.size(); index++) {
+      claimedKeyCount += entries.get(index).isClaimed ? 1 : 0;
       plainKeyCount += entries.get(index).isClaimed && !entries.get(index).isExclusive ? 1 : 0;
     }
     addShard(shardId);
@@ -267,6 +278,9 @@ public final class IntentSet {
     if (context.isProtected()) {
       claimDeadlineNanos = session.getNowNanos() + waitNanos;
     } else if (plainKeyCount > 0) {
+      if (plainKeyCount == claimedKeyCount) {
+        waitNanos = Math.min(waitNanos, computeWaitNanos(TENTATIVE_WAIT_REQUEST_COUNT));
+      }
       // After a tentative wait, the attempt may still abort and have to wait again.
       waitNanos = Math.min(waitNanos, longWaitNanos / 4);
     }

@@ -19,10 +19,19 @@ public final class KeyEntry {
 
   static final int NO_CALL = -1;
 
+  /** The first {@code scanCount} scans of the attempt precede a change of {@code wasDeleted}. */
+  private record DeleteChange(int scanCount, boolean wasDeleted, @Nullable DeleteChange previous) {}
+
   public final Key key;
 
   /** Guarded by the AccessSet, and constant once it is sealed. */
   public @Nullable BufferedWrite write;
+
+  /**
+   * Guarded by the AccessSet. Lets a pending scan ignore later writes without a copy of the
+   * deletes.
+   */
+  private @Nullable DeleteChange lastChange;
 
   // Confined to the event loop.
   public boolean isRequested;
@@ -45,6 +54,27 @@ public final class KeyEntry {
 
   KeyEntry(Key key) {
     this.key = key;
+  }
+
+  /** Sets {@link #write}, after the attempt has begun {@code scanCount} scans. */
+  void setWrite(BufferedWrite newWrite, int scanCount) {
+    boolean wasDeleted = write != null && write.isDelete();
+    if (wasDeleted != newWrite.isDelete()
+        && scanCount > (lastChange == null ? 0 : lastChange.scanCount)) {
+      lastChange = new DeleteChange(scanCount, wasDeleted, lastChange);
+    }
+    write = newWrite;
+  }
+
+  /** Returns whether the key was deleted when the scan with {@code scanIndex} began. */
+  boolean wasDeleted(int scanIndex) {
+    boolean isDeleted = write != null && write.isDelete();
+    for (DeleteChange change = lastChange;
+        change != null && change.scanCount > scanIndex;
+        change = change.previous) {
+      isDeleted = change.wasDeleted;
+    }
+    return isDeleted;
   }
 
   /**

@@ -23,13 +23,15 @@ public final class ScanCall extends PendingCall<ScanPage> {
 
   final ScanQuery query;
   private final AccessSet accesses;
-  boolean isRequested;
 
   /** Whether an earlier scan had the same range. Polling must not keep the attempt's intents. */
   boolean isRepetition;
 
-  /** The transaction's own writes in the range at the time of the call. */
+  /** The transaction's first puts and adds in the range, at the time of the call. */
   private Map<Key, BufferedWrite> writesByKey;
+
+  /** The count of the attempt's earlier scans. */
+  private final int scanIndex;
 
   /** Dropped when it is observed, so that a long scan does not retain its values. */
   private @Nullable RangeResult stored;
@@ -40,18 +42,26 @@ public final class ScanCall extends PendingCall<ScanPage> {
   /** The range of the query, without a beginning whose stored rows the attempt has overwritten. */
   private ScanRange requestedRange;
 
+  /** The key that precedes {@link #requestedRange}, or null if that is the whole range. */
+  private @Nullable Key lastSkippedKey;
+
   /** The part of {@link #requestedRange} that the observed pages cover. */
   private ScanRange coveredRange;
 
   /** The part of the query's range that the page returned; null until it is observed. */
-  private @Nullable ScanRange returnedRange;
+  @Nullable ScanRange returnedRange;
+
+  /** Whether the shard has not waited for a writer beyond the rows of {@link #stored}. */
+  private boolean isPartlyFresh;
 
   private long validFrom;
   private long validThrough;
 
-  ScanCall(ScanQuery query, Map<Key, BufferedWrite> writesByKey, AccessSet accesses) {
+  ScanCall(
+      ScanQuery query, Map<Key, BufferedWrite> writesByKey, int scanIndex, AccessSet accesses) {
     this.query = query;
     this.writesByKey = writesByKey;
+    this.scanIndex = scanIndex;
     this.accesses = accesses;
     this.requestedRange = query.range();
     this.coveredRange = query.range();
@@ -65,9 +75,8 @@ public final class ScanCall extends PendingCall<ScanPage> {
     return !observedPageRanges.isEmpty();
   }
 
-  boolean hasRangeOf(ScanCall other) {
-    return query.range().containsRange(other.query.range())
-        && other.query.range().containsRange(query.range());
+  private boolean isDeleted(Key key) {
+    return accesses.wasDeleted(key, scanIndex);
   }
 
   long getValidThrough() {
@@ -75,50 +84,33 @@ public final class ScanCall extends PendingCall<ScanPage> {
   }
 
   /**
-   * Returns the version of one of {@code earlierScans} that has returned this whole range, so that
-   * a repetition cannot abort the attempt. Otherwise returns {@code LATEST}, because a key that the
-   * attempt reads for the first time must be fresh.
+   * Skips the first stored rows if {@code previous}, which has the same start and direction, has
+   * skipped or returned them, and the attempt has overwritten them. The earlier scans keep
+   * validating that part. Otherwise a transaction that pops a queue would read all of its own
+   * deletes again for each row.
    */
-  long selectVersion(List<ScanCall> earlierScans) {
-    for (ScanCall scan : earlierScans) {
-      if (scan.returnedRange != null && scan.returnedRange.containsRange(query.range())) {
-        return scan.validThrough;
-      }
+  void skipOverwrittenRows(ScanCall previous) {
+    if (previous.scanIndex > scanIndex
+        || (previous.lastSkippedKey != null && !trySkipThrough(previous.lastSkippedKey))) {
+      return;
     }
-    return Request.Read.LATEST;
-  }
-
-  /**
-   * Skips the first stored rows if {@code earlierScans} have returned them, and the attempt has
-   * overwritten them since. Those scans keep validating that part. Otherwise a transaction that
-   * pops a queue would read all of its own deletes again for each row.
-   */
-  void skipOverwrittenRows(List<ScanCall> earlierScans) {
-    if (!writesByKey.isEmpty()) {
-      earlierScans.stream()
-          .filter(scan -> scan.query.isReverse() == query.isReverse())
-          .forEach(this::skipOverwrittenRowsOf);
-    }
-  }
-
-  private void skipOverwrittenRowsOf(ScanCall scan) {
-    for (RowVersion row : scan.observedRows) {
-      if (!requestedRange.contains(row.key())) {
-        continue;
-      }
+    for (RowVersion row : previous.observedRows) {
       BufferedWrite write = writesByKey.get(row.key());
-      ScanRange skippedRange = requestedRange.getPartThrough(row.key(), query.isReverse());
-      ScanRange rest = requestedRange.getPartAfter(row.key(), query.isReverse());
-      if (write == null
-          || !write.isOverwrite()
-          || rest.isEmpty()
-          || scan.returnedRange == null
-          || !scan.returnedRange.containsRange(skippedRange)
-          || !scan.coveredRange.containsRange(skippedRange)) {
+      if (!(write == null ? isDeleted(row.key()) : write.isOverwrite())
+          || !Objects.requireNonNull(previous.returnedRange).contains(row.key())
+          || !trySkipThrough(row.key())) {
         return;
       }
-      requestedRange = rest;
     }
+  }
+
+  private boolean trySkipThrough(Key key) {
+    ScanRange rest = query.range().getPartAfter(key, query.isReverse());
+    if (!rest.isEmpty()) {
+      requestedRange = rest;
+      lastSkippedKey = key;
+    }
+    return !rest.isEmpty();
   }
 
   /** Returns the request for the first rows, or, once they are observed, for the covered range. */
@@ -131,20 +123,17 @@ public final class ScanCall extends PendingCall<ScanPage> {
           query.isReverse(),
           atVersion,
           observedRows.size() + 1,
-          /* isSizeLimited= */ false);
-    }
-    int deleteCount = 0;
-    for (Map.Entry<Key, BufferedWrite> entry : writesByKey.entrySet()) {
-      boolean isDelete = entry.getValue().isOverwrite() && entry.getValue().value() == null;
-      deleteCount += isDelete && requestedRange.contains(entry.getKey()) ? 1 : 0;
+          /* isSizeLimited= */ false,
+          key -> false);
     }
     return new RangeRead(
         scope,
         requestedRange,
         query.isReverse(),
-        atVersion,
-        query.limit() + deleteCount,
-        /* isSizeLimited= */ true);
+        isPartlyFresh ? Request.Read.LATEST : atVersion,
+        query.limit(),
+        /* isSizeLimited= */ true,
+        this::isDeleted);
   }
 
   /**
@@ -159,6 +148,7 @@ public final class ScanCall extends PendingCall<ScanPage> {
       }
     } else {
       stored = newResult;
+      isPartlyFresh = newResult.hasOmittedWriter();
     }
     validFrom = newResult.validFrom();
     validThrough = newResult.validThrough();
@@ -194,7 +184,7 @@ public final class ScanCall extends PendingCall<ScanPage> {
     observedPageRanges = rangeResult.pageRanges();
     observedRows = listVersions(rangeResult);
     coveredRange = rangeResult.getCoveredPart(requestedRange, query.isReverse());
-    ScanPage page = rangeResult.createPage(query, ownWrites);
+    ScanPage page = rangeResult.createPage(query, ownWrites, this::isDeleted);
     returnedRange =
         page.continuation().isPresent() && page.rows().size() == query.limit()
             ? query

@@ -1,9 +1,11 @@
 package io.intervalkv.client.internal.attempt;
 
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.TransactionTag;
 import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * have recently had a conflict. Confined to the event loop. See journal/tentative-intents.md.
  */
 final class WritePredictor {
-  private static final int MAX_KIND_COUNT = 256;
   private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /**
@@ -34,7 +35,6 @@ final class WritePredictor {
 
     private final float[] writeRatios = new float[CALL_COUNT];
     private final int[] sampleCounts = new int[CALL_COUNT];
-    private long expiryNanos;
 
     boolean isWriteLikely(int callIndex) {
       return writeRatios[Math.min(callIndex, CALL_COUNT - 1)] >= MIN_WRITE_RATIO;
@@ -61,32 +61,45 @@ final class WritePredictor {
     }
   }
 
-  final ContendedRanges contendedRanges = new ContendedRanges();
+  private record RangeUse(TransactionKind kind, Key firstKey) {}
 
-  /** In the order of expiry. */
-  private final Map<TransactionKind, WriteHistory> histories = new LinkedHashMap<>();
+  private final ExpiringMap<TransactionKind, WriteHistory> histories =
+      new ExpiringMap<>(RETENTION_NANOS);
+  private final ExpiringMap<RangeUse, Key> claimKeys = new ExpiringMap<>(RETENTION_NANOS);
 
   /** Starts or extends the history of {@code kind}, and returns it. */
   WriteHistory recordConflict(TransactionKind kind, long nowNanos) {
-    WriteHistory history = histories.remove(kind);
-    if (history == null) {
-      history = new WriteHistory();
-    }
-    history.expiryNanos = nowNanos + RETENTION_NANOS;
-    histories.put(kind, history);
-    if (histories.size() > MAX_KIND_COUNT) {
-      histories.remove(histories.keySet().iterator().next());
-    }
+    WriteHistory history =
+        Objects.requireNonNullElseGet(findHistory(kind, nowNanos), WriteHistory::new);
+    histories.putValue(kind, history, nowNanos);
     return history;
   }
 
   /** Returns null unless {@code kind} has recently had a conflict. */
   @Nullable WriteHistory findHistory(TransactionKind kind, long nowNanos) {
-    WriteHistory history = histories.isEmpty() ? null : histories.get(kind);
-    if (history != null && nowNanos >= history.expiryNanos) {
-      histories.remove(kind);
-      return null;
-    }
-    return history;
+    return histories.findValue(kind, nowNanos);
+  }
+
+  /**
+   * Records a lost conflict on a row that was scanned and was to be written, as in a queue. Such
+   * attempts then take turns before their scan, on the intent of the range's first possible key.
+   */
+  void recordRangeConflict(TransactionKind kind, ScanRange range, long nowNanos) {
+    Key firstKey = computeFirstKey(range);
+    claimKeys.putValue(new RangeUse(kind, firstKey), firstKey, nowNanos);
+  }
+
+  /** Returns the key to claim before a scan of {@code range}, or null. */
+  @Nullable Key findClaimKey(TransactionKind kind, ScanRange range, long nowNanos) {
+    return claimKeys.isEmpty()
+        ? null
+        : claimKeys.findValue(new RangeUse(kind, computeFirstKey(range)), nowNanos);
+  }
+
+  private static Key computeFirstKey(ScanRange range) {
+    Key partition = range.partition();
+    return partition.getSizeBytes() + range.startSort().length > Limits.MAX_KEY_BYTES
+        ? partition
+        : partition.withSort(range.startSort());
   }
 }

@@ -121,24 +121,7 @@ public final class AttemptCommit {
       resultHandler.accept(localResult);
       return;
     }
-    // Versions that concurrent transactions of the session observed are left out on purpose:
-    // session order does not need them, and they would narrow the interval.
-    new CommitCoordinator(
-            session,
-            attempt.getOrCreateId(),
-            attempt.context.getOptions().tag(),
-            attempt.intents,
-            attempt.getDeferralPolicy(),
-            attempt.context.trace,
-            deadlineNanos,
-            this::confirmResult)
-        .sendPrepares(
-            accesses,
-            attempt.reader.getScans(),
-            attempt.reader.getReadVersion(),
-            attempt.context.getStartMicros(),
-            attempt.attemptNumber,
-            attempt.admission.getPriority());
+    new CommitCoordinator(attempt, deadlineNanos, this::confirmResult).sendPrepares();
   }
 
   /** Returns the result of a commit that needs no message, or null. */

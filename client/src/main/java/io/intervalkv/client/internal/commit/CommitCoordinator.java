@@ -3,8 +3,7 @@ package io.intervalkv.client.internal.commit;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.internal.attempt.AccessSet;
-import io.intervalkv.client.internal.attempt.DeferralPolicy;
-import io.intervalkv.client.internal.attempt.IntentSet;
+import io.intervalkv.client.internal.attempt.AttemptState;
 import io.intervalkv.client.internal.attempt.KeyEntry;
 import io.intervalkv.client.internal.attempt.ScanCall;
 import io.intervalkv.client.internal.session.Replies;
@@ -15,7 +14,7 @@ import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
-import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.codec.SmallList;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
@@ -26,7 +25,6 @@ import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.diagnostics.TransactionTrace;
 import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
@@ -50,23 +48,27 @@ final class CommitCoordinator {
   /** No shard knows the decision yet. */
   private static final int NO_SHARD_ID = -1;
 
+  private final AttemptState attempt;
   private final Session session;
   private final TransactionId id;
-  private final TransactionTag tag;
-  private final IntentSet intents;
-  private final DeferralPolicy policy;
-  private final TransactionTrace trace;
   private final long deadlineNanos;
   private final Consumer<CommitResult> resultHandler;
-  private int[] shardIds = new int[0];
-  private List<Participant> participants = List.of();
+
+  /** Omits what concurrent transactions have observed, which would only narrow the interval. */
+  private final long sessionVersion;
+
+  private final long startMicros;
+  private final int sizeBytes;
+  private final long intentOwnerId;
+  private final int[] shardIds;
+  private final List<Participant> participants;
 
   /** The reads that the attempt could defer, or null. */
-  private @Nullable DeferredReads deferrableReads;
+  private final @Nullable DeferredReads deferrableReads;
 
   private long maxUndeferrableLower;
   private @Nullable DecisionFunction function;
-  private @Nullable Runnable secondRound;
+  private boolean isSecondRoundPossible;
   private boolean isQueryingOutcome;
   private boolean isCompleted;
   private Request.@Nullable Decide decideRequest;
@@ -74,60 +76,25 @@ final class CommitCoordinator {
   private long startNanos;
 
   CommitCoordinator(
-      Session session,
-      TransactionId id,
-      TransactionTag tag,
-      IntentSet intents,
-      DeferralPolicy policy,
-      TransactionTrace trace,
-      long deadlineNanos,
-      Consumer<CommitResult> resultHandler) {
-    this.session = session;
-    this.id = id;
-    this.tag = tag;
-    this.intents = intents;
-    this.policy = policy;
-    this.trace = trace;
+      AttemptState attempt, long deadlineNanos, Consumer<CommitResult> resultHandler) {
+    this.attempt = attempt;
+    this.session = attempt.session;
+    this.id = attempt.getOrCreateId();
     this.deadlineNanos = deadlineNanos;
     this.resultHandler = resultHandler;
-  }
-
-  void sendPrepares(
-      AccessSet accesses,
-      List<ScanCall> scans,
-      long sessionVersion,
-      long startMicros,
-      int attemptNumber,
-      int priority) {
-    ShardTable<Participant> table = groupAccesses(accesses, scans);
-    shardIds = table.copyShardIds();
-    participants = table.getValues();
+    this.sessionVersion = attempt.reader.getReadVersion();
+    this.startMicros = attempt.context.getStartMicros();
+    this.sizeBytes = attempt.accesses.getSizeBytes();
+    this.intentOwnerId = attempt.intents.getOwnerId();
+    ShardTable<Participant> table = groupAccesses(attempt.accesses, attempt.reader.getScans());
+    this.shardIds = table.copyShardIds();
+    this.participants = table.getValues();
     // A retry may depend on its intents, which a deferred participant releases before any vote.
-    deferrableReads = attemptNumber == 1 ? findDeferrableReads(sessionVersion) : null;
-    int sizeBytes = accesses.getSizeBytes();
-    long intentOwnerId = intents.getOwnerId();
-    PrepareFactory factory =
-        (participant, deferredReads) ->
-            new Request.Prepare(
-                id.attemptId(),
-                deferredReads == null
-                    ? DecisionFunction.VERSION
-                    : DecisionFunction.DEFERRING_VERSION,
-                shardIds,
-                sessionVersion,
-                startMicros,
-                attemptNumber,
-                sizeBytes,
-                participant.accesses,
-                participant.scans,
-                intentOwnerId,
-                tag,
-                deferredReads);
-    probeParticipants(participants.iterator(), () -> startFirstRound(factory, priority));
+    this.deferrableReads = attempt.attemptNumber == 1 ? findDeferrableReads(sessionVersion) : null;
   }
 
-  private interface PrepareFactory {
-    Request.Prepare createPrepare(Participant participant, @Nullable DeferredReads deferredReads);
+  void sendPrepares() {
+    probeParticipants(participants.iterator());
   }
 
   /** Returns null unless the attempt can probably commit within the validity of some reads. */
@@ -148,8 +115,9 @@ final class CommitCoordinator {
         : null;
   }
 
-  private void startFirstRound(PrepareFactory factory, int priority) {
-    DeferredReads deferredReads = policy.shouldDeferReads() ? deferrableReads : null;
+  private void startFirstRound() {
+    DeferredReads deferredReads =
+        attempt.getDeferralPolicy().shouldDeferReads() ? deferrableReads : null;
     function = new DecisionFunction(shardIds.length, deferredReads);
     int[] votingShardIds = new int[shardIds.length];
     int votingCount = 0;
@@ -158,22 +126,20 @@ final class CommitCoordinator {
         votingShardIds[votingCount++] = shardIds[index];
       }
     }
-    intents.releaseNonParticipants(Arrays.copyOf(votingShardIds, votingCount));
+    attempt.intents.releaseNonParticipants(Arrays.copyOf(votingShardIds, votingCount));
     startNanos = session.getNowNanos();
-    if (deferredReads != null) {
-      secondRound = () -> startSecondRound(factory);
-    }
+    isSecondRoundPossible = deferredReads != null;
     for (int index = 0; index < participants.size(); index++) {
       Participant participant = participants.get(index);
       if (!function.isDeferred(index)) {
-        participant.sendRequest(factory.createPrepare(participant, deferredReads), priority);
+        participant.sendPrepare(deferredReads, attempt.admission.getPriority());
       }
     }
   }
 
   /** Its requests are never refused for overload, because the other participants hold keys. */
-  private void startSecondRound(PrepareFactory factory) {
-    secondRound = null;
+  private void startSecondRound() {
+    isSecondRoundPossible = false;
     for (int index = 0; index < participants.size() && !isCompleted; index++) {
       Participant participant = participants.get(index);
       if (!Objects.requireNonNull(function).isDeferred(index)) {
@@ -182,21 +148,23 @@ final class CommitCoordinator {
       if (session.isClosed()) {
         participant.handleTimeout("the database session is closed");
       } else {
-        participant.sendRequest(factory.createPrepare(participant, null), RequestFrame.ADMITTED);
+        participant.sendPrepare(null, RequestFrame.ADMITTED);
       }
     }
   }
 
   /** Follows the last vote of a first round that did not abort. */
   private void recordFirstRound() {
-    policy.recordRound(session.getNowNanos() - startNanos);
+    attempt.getDeferralPolicy().recordRound(session.getNowNanos() - startNanos);
     if (deferrableReads != null) {
-      policy.recordCandidate(maxUndeferrableLower > deferrableReads.validThrough());
+      attempt
+          .getDeferralPolicy()
+          .recordCandidate(maxUndeferrableLower > deferrableReads.validThrough());
     }
   }
 
-  /** Runs {@code send} once each doubtful participant has answered, or else aborts. */
-  private void probeParticipants(Iterator<Participant> participants, Runnable send) {
+  /** Starts the first round once each doubtful participant has answered, or else aborts. */
+  private void probeParticipants(Iterator<Participant> participants) {
     CommitResult refusal = findRefusal();
     if (refusal != null) {
       completeCommit(refusal);
@@ -210,23 +178,16 @@ final class CommitCoordinator {
             .probeShard(
                 participant.shardId,
                 deadlineNanos,
-                new ShardRequester.ReplyHandler() {
-                  @Override
-                  public void handleReply(Reply reply) {
-                    probeParticipants(participants, send);
-                  }
-
-                  @Override
-                  public void handleTimeout(String lastError) {
-                    completeCommit(
-                        Objects.requireNonNullElse(
-                            findRefusal(), createUnavailableResult(participant.shardId)));
-                  }
-                });
+                ShardRequester.ReplyHandler.of(
+                    reply -> probeParticipants(participants),
+                    error ->
+                        completeCommit(
+                            Objects.requireNonNullElse(
+                                findRefusal(), createUnavailableResult(participant.shardId)))));
         return;
       }
     }
-    send.run();
+    startFirstRound();
   }
 
   private static CommitResult createUnavailableResult(int shardId) {
@@ -315,7 +276,7 @@ final class CommitCoordinator {
       long delayNanos = session.versions.computeAcknowledgementDelayNanos(committed.version());
       if (delayNanos > 0) {
         session.versions.scheduleAcknowledgement(
-            delayNanos, () -> completeCommit(result), this::reportUnknownOutcome);
+            delayNanos, deadlineNanos, () -> completeCommit(result), this::reportUnknownOutcome);
         return;
       }
     }
@@ -325,15 +286,15 @@ final class CommitCoordinator {
   private void completeCommit(CommitResult result) {
     if (!isCompleted) {
       isCompleted = true;
-      intents.endClaims();
+      attempt.intents.endClaims();
       resultHandler.accept(result);
     }
   }
 
   private final class Participant implements ShardRequester.ReplyHandler {
     private final int shardId;
-    private final List<KeyAccess> accesses = new ArrayList<>(2);
-    private final List<ScanAccess> scans = new ArrayList<>();
+    private SmallList<KeyAccess> accesses = SmallList.getEmpty();
+    private SmallList<ScanAccess> scans = SmallList.getEmpty();
 
     /** The failure reply to the prepare request, which explains a later rejection. */
     private @Nullable Reply refusal;
@@ -353,7 +314,7 @@ final class CommitCoordinator {
     }
 
     void addAccess(KeyEntry entry, KeyAccess access) {
-      accesses.add(access);
+      accesses = accesses.appendElement(access);
       if (access.isWrite() || access.add() != null) {
         isDeferrable = false;
         maxReaderVersion = Math.max(maxReaderVersion, entry.maxReaderVersion);
@@ -363,7 +324,7 @@ final class CommitCoordinator {
     }
 
     void addScan(ScanAccess access) {
-      scans.add(access);
+      scans = scans.appendElement(access);
       isDeferrable = false;
     }
 
@@ -377,6 +338,24 @@ final class CommitCoordinator {
           || (accesses.isEmpty() && scans.isEmpty() && !router.hasRecentReply(shardId));
     }
 
+    void sendPrepare(@Nullable DeferredReads deferredReads, int priority) {
+      sendRequest(
+          new Request.Prepare(
+              id.attemptId(),
+              deferredReads == null ? DecisionFunction.VERSION : DecisionFunction.DEFERRING_VERSION,
+              shardIds,
+              sessionVersion,
+              startMicros,
+              attempt.attemptNumber,
+              sizeBytes,
+              accesses,
+              scans,
+              intentOwnerId,
+              attempt.context.getOptions().tag(),
+              deferredReads),
+          priority);
+    }
+
     void sendRequest(Request request, int priority) {
       isRequested = true;
       session.getRouter().sendRequest(shardId, request, priority, deadlineNanos, this);
@@ -386,7 +365,7 @@ final class CommitCoordinator {
     public void handleReply(Reply reply) {
       if (reply instanceof Reply.StateReply stateReply) {
         if (refusal == null) {
-          intents.recordVote(shardId);
+          attempt.intents.recordVote(shardId);
         }
         handleState(stateReply.state());
       } else if (refusal == null) {
@@ -406,13 +385,19 @@ final class CommitCoordinator {
 
     @Override
     public TransactionTrace getTrace() {
-      return trace;
+      return attempt.context.trace;
     }
 
     /** Called when this participant ends the commit call, which has therefore waited for it. */
     private void recordVoteWait() {
       if (!isCompleted) {
-        session.recordStep(Phase.VOTE, startNanos, shardId, id.attemptId(), tag, null);
+        session.recordStep(
+            Phase.VOTE,
+            startNanos,
+            shardId,
+            id.attemptId(),
+            attempt.context.getOptions().tag(),
+            null);
       }
     }
 
@@ -449,9 +434,9 @@ final class CommitCoordinator {
         recordVoteWait();
         distributeDecision(
             decision, state instanceof Decision ? shardId : NO_SHARD_ID, createResult(decision));
-      } else if (secondRound != null && votes.needsDeferredVotes()) {
+      } else if (isSecondRoundPossible && votes.needsDeferredVotes()) {
         recordFirstRound();
-        secondRound.run();
+        startSecondRound();
       }
     }
 
@@ -464,6 +449,8 @@ final class CommitCoordinator {
         reason = AbortReason.FUTURE_VERSION;
       } else if (Replies.hasErrorCode(refusal, ErrorCode.RESTORE_IN_PROGRESS)) {
         reason = AbortReason.RESTORE_IN_PROGRESS;
+      } else if (Replies.hasErrorCode(refusal, ErrorCode.PERMISSION_DENIED)) {
+        reason = AbortReason.PERMISSION_DENIED;
       }
       return new CommitResult.Aborted(
           reason, aborted.key(), Replies.describeRefusal("the commit", shardId, refusal));

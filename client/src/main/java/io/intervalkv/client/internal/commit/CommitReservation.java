@@ -33,6 +33,12 @@ final class CommitReservation {
   /** A smaller attempt saves the round trip, unless a node has reported a backlog. */
   private static final int MIN_ATTEMPT_BYTES = SETTINGS.minReservedBytes();
 
+  /**
+   * The backoff grows to this part of the wait. With a fixed one, a node's cost of refusals would
+   * grow with its queue. See journal/two-terabytes.md.
+   */
+  private static final int WAIT_DIVISOR = 3;
+
   private final AttemptState attempt;
   private final Session session;
   private final long startNanos;
@@ -162,7 +168,9 @@ final class CommitReservation {
           } else if (session.getRemainingNanos(refusalNanos) == 0) {
             failAttempt(createRefusal());
           } else if (missingCount > 0) {
-            sendRequest(shardId, sizeBytes, Math.min(2 * backoffNanos, SETTINGS.maxBackoffNanos()));
+            long waitNanos = session.getNowNanos() - startNanos;
+            long maxBackoffNanos = Math.max(SETTINGS.maxBackoffNanos(), waitNanos / WAIT_DIVISOR);
+            sendRequest(shardId, sizeBytes, Math.min(2 * backoffNanos, maxBackoffNanos));
           }
         });
   }

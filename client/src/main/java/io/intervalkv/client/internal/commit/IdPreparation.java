@@ -2,8 +2,7 @@ package io.intervalkv.client.internal.commit;
 
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.message.Reply;
-import io.intervalkv.transport.routing.ShardRequester;
+import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -12,17 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Gets what an id needs that is created before the commit: a recent cluster time, and a home shard
  * that answers. The commit would abort without either. Confined to the event loop.
  */
-public final class IdPreparation implements ShardRequester.ReplyHandler {
-  private final Session session;
-  private final long deadlineNanos;
-  private final IntConsumer handler;
-  private int homePosition;
-
-  private IdPreparation(Session session, long deadlineNanos, IntConsumer handler) {
-    this.session = session;
-    this.deadlineNanos = deadlineNanos;
-    this.handler = handler;
-  }
+public final class IdPreparation {
+  private IdPreparation() {}
 
   /**
    * Passes the home position to {@code handler}, within half of the time until {@code
@@ -32,7 +22,7 @@ public final class IdPreparation implements ShardRequester.ReplyHandler {
       Session session, @Nullable Key firstKey, long deadlineNanos, IntConsumer handler) {
     if (firstKey == null) {
       long probeDeadlineNanos = deadlineNanos - session.getRemainingNanos(deadlineNanos) / 2;
-      new IdPreparation(session, probeDeadlineNanos, handler).selectHome();
+      selectHome(session, probeDeadlineNanos, handler);
     } else if (session.getRouter().hasRecentServerTime()) {
       handler.accept(firstKey.getHashPosition());
     } else {
@@ -44,8 +34,8 @@ public final class IdPreparation implements ShardRequester.ReplyHandler {
     }
   }
 
-  private void selectHome() {
-    homePosition = session.selectHomePosition();
+  private static void selectHome(Session session, long deadlineNanos, IntConsumer handler) {
+    int homePosition = session.selectHomePosition();
     int shardId = session.findShardId(homePosition);
     ShardRouter router = session.getRouter();
     if (session.isClosed()
@@ -54,17 +44,12 @@ public final class IdPreparation implements ShardRequester.ReplyHandler {
         || (router.hasRecentReply(shardId) && router.hasRecentServerTime())) {
       handler.accept(homePosition);
     } else {
-      router.probeShard(shardId, deadlineNanos, this);
+      router.probeShard(
+          shardId,
+          deadlineNanos,
+          ReplyHandler.of(
+              reply -> handler.accept(homePosition),
+              error -> selectHome(session, deadlineNanos, handler)));
     }
-  }
-
-  @Override
-  public void handleReply(Reply reply) {
-    handler.accept(homePosition);
-  }
-
-  @Override
-  public void handleTimeout(String lastError) {
-    selectHome();
   }
 }

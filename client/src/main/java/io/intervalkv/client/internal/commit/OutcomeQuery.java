@@ -33,7 +33,10 @@ public final class OutcomeQuery {
         reply -> {
           if (reply.state() instanceof ParticipantState.Committed committed) {
             session.versions.acknowledgeVersion(
-                committed.version(), () -> decisionHandler.accept(committed), errorHandler);
+                committed.version(),
+                deadlineNanos,
+                () -> decisionHandler.accept(committed),
+                errorHandler);
           } else if (reply.state() instanceof Decision decision) {
             decisionHandler.accept(decision);
           } else if (reply.state() instanceof ParticipantState.Forgotten) {

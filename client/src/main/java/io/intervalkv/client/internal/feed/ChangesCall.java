@@ -3,6 +3,7 @@ package io.intervalkv.client.internal.feed;
 import io.intervalkv.client.Change;
 import io.intervalkv.client.ChangePage;
 import io.intervalkv.client.FeedCursor;
+import io.intervalkv.client.FeedExpiredException;
 import io.intervalkv.client.internal.read.Values;
 import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
@@ -90,6 +91,7 @@ final class ChangesCall {
             cursor.namespace(),
             position.feedId(),
             position.sequence(),
+            position.checksum(),
             targetBytes / Math.min(MAX_PENDING_COUNT, cursor.positions().size())),
         deadlineNanos,
         Reply.FeedPage.class,
@@ -107,9 +109,22 @@ final class ChangesCall {
 
   private void addPage(FeedCursor.Position position, Reply.FeedPage page) {
     for (ChangedRow row : page.changes()) {
+      if (row.version() <= position.watermark()) {
+        result.completeExceptionally(
+            new FeedExpiredException(
+                "the feed has a change at version %d, below the cursor's watermark %d: the shard"
+                        .formatted(row.version(), position.watermark())
+                    + " has lost commits that precede the cursor"));
+        return;
+      }
       receivedBytes += row.getSizeBytes();
       if (row.version() > cursor.startVersion()) {
-        changes.add(new Change(row.key(), row.version(), Values.decodeValue(row.value())));
+        changes.add(
+            new Change(
+                row.key(),
+                row.version(),
+                Values.decodeValue(row.value()),
+                Values.decodeExpiry(row.value())));
         // The session's later reads are then at least as new as the change.
         session.versions.raiseVersion(row.version());
       }
@@ -119,6 +134,7 @@ final class ChangesCall {
             position.hashRange(),
             position.feedId(),
             page.nextSequence(),
+            page.nextChecksum(),
             Math.max(position.watermark(), page.watermark())));
     hasBacklog |= !page.isAtEnd();
   }

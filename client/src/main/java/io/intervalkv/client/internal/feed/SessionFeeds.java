@@ -3,6 +3,7 @@ package io.intervalkv.client.internal.feed;
 import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.ChangePage;
 import io.intervalkv.client.FeedCursor;
+import io.intervalkv.client.FeedDetails;
 import io.intervalkv.client.FeedExpiredException;
 import io.intervalkv.client.internal.future.Futures;
 import io.intervalkv.client.internal.session.Replies;
@@ -11,9 +12,11 @@ import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.FeedSummary;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Implements the change feeds of a session. */
 public final class SessionFeeds implements ChangeFeeds {
@@ -65,6 +69,7 @@ public final class SessionFeeds implements ChangeFeeds {
   @SuppressWarnings("NullAway") // A future of Void completes with null.
   private CompletableFuture<Void> updateFeed(String namespace, long retentionMicros) {
     CompletableFuture<Void> result = new CompletableFuture<>();
+    long deadlineNanos = session.computeDeadlineNanos();
     requestAllShards(
         new Request.UpdateFeed(namespace, retentionMicros, Request.Guarded.NO_NONCE),
         Reply.VersionReply.class,
@@ -76,9 +81,49 @@ public final class SessionFeeds implements ChangeFeeds {
                     .mapToLong(Reply.VersionReply::version)
                     .max()
                     .orElseThrow(),
+                deadlineNanos,
                 () -> result.complete(null),
                 result::completeExceptionally));
     return session.wrapCall(result);
+  }
+
+  @Override
+  public List<FeedDetails> listFeeds() {
+    session.checkBlockingAllowed();
+    return Futures.awaitResult(listFeedsAsync());
+  }
+
+  @Override
+  public CompletableFuture<List<FeedDetails>> listFeedsAsync() {
+    CompletableFuture<List<FeedDetails>> result = new CompletableFuture<>();
+    requestAllShards(
+        new Request.ListFeeds(),
+        Reply.FeedList.class,
+        result,
+        replies ->
+            result.complete(
+                replies.values().stream()
+                    .flatMap(reply -> reply.feeds().stream())
+                    .collect(
+                        Collectors.groupingBy(
+                            FeedSummary::namespace, TreeMap::new, Collectors.toList()))
+                    .values()
+                    .stream()
+                    .map(parts -> mergeParts(parts, replies.size()))
+                    .toList()));
+    return session.wrapCall(result);
+  }
+
+  private static FeedDetails mergeParts(List<FeedSummary> parts, int shardCount) {
+    return new FeedDetails(
+        parts.get(0).namespace(),
+        Duration.of(
+            parts.stream().mapToLong(FeedSummary::retentionMicros).min().orElseThrow(),
+            ChronoUnit.MICROS),
+        parts.stream().mapToLong(FeedSummary::startVersion).max().orElseThrow(),
+        parts.stream().mapToLong(FeedSummary::watermark).min().orElseThrow(),
+        parts.stream().mapToLong(FeedSummary::sizeBytes).sum(),
+        parts.size() == shardCount);
   }
 
   @Override
@@ -129,7 +174,8 @@ public final class SessionFeeds implements ChangeFeeds {
           replies.forEach(
               (range, start) ->
                   positions.add(
-                      new FeedCursor.Position(range, start.feedId(), start.sequence(), 0)));
+                      new FeedCursor.Position(
+                          range, start.feedId(), start.sequence(), start.checksum(), 0)));
           result.complete(
               new FeedCursor(
                   session.getClusterId(),

@@ -5,7 +5,6 @@ import io.intervalkv.client.TransactionId;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,32 +26,23 @@ public final class ClientFuture<T extends @Nullable Object> extends GuardedFutur
 
   private final boolean isCancellable;
 
-  private ClientFuture(
+  public ClientFuture(
       FutureRuntime runtime, long clusterId, @Nullable CommitGate gate, boolean isCancellable) {
     super(runtime, clusterId);
     this.gate = gate;
     this.isCancellable = isCancellable;
   }
 
-  public static <T extends @Nullable Object> ClientFuture<T> createWatchedFuture(
-      FutureRuntime runtime, long clusterId, @Nullable CommitGate gate, boolean isCancellable) {
-    ClientFuture<T> future = new ClientFuture<>(runtime, clusterId, gate, isCancellable);
-    runtime.callListener().accept(future, gate);
-    return future;
-  }
-
   /** Wraps a resource, which {@code closer} gets if the application has stopped waiting for it. */
-  public static <T> CompletableFuture<T> wrapResource(
-      FutureRuntime runtime, long clusterId, CompletableFuture<T> source, Consumer<T> closer) {
-    ClientFuture<T> future = createWatchedFuture(runtime, clusterId, null, false);
-    future.observeSource(
-        source,
-        (resource, error) -> {
-          if (!future.publishResult(resource, error) && error == null) {
+  public CompletableFuture<T> copyResource(CompletableFuture<T> source, Consumer<T> closer) {
+    source.thenAcceptBoth(
+        handle((value, error) -> value),
+        (resource, publishedValue) -> {
+          if (!resource.equals(publishedValue)) {
             closer.accept(resource);
           }
         });
-    return future;
+    return copyResult(source.copy(), Function.identity());
   }
 
   /**
@@ -64,65 +54,59 @@ public final class ClientFuture<T extends @Nullable Object> extends GuardedFutur
     if (!(call instanceof ClientFuture<S> source)) {
       return call.thenApply(converter);
     }
-    return new ClientFuture<T>(source.runtime, source.clusterId, source.gate, source.isCancellable)
-        .copyResult(source, converter);
+    var future =
+        new ClientFuture<T>(source.runtime, source.clusterId, source.gate, source.isCancellable);
+    source.handle((value, error) -> future.publishResult(value, error, converter));
+    return future;
   }
 
-  /**
-   * Fails {@code result} on any thread. It gets {@code error} if the transaction of {@code gate}
-   * then never commits, and otherwise an unknown outcome.
-   */
-  static void failCall(
-      CompletableFuture<?> result, @Nullable CommitGate gate, RuntimeException error) {
-    if (result.isDone()) {
-      return;
-    }
-    Throwable failure = gate == null ? error : gate.abandonCall(error);
-    if (result instanceof ClientFuture<?> future) {
-      future.publishError(failure);
-    } else {
-      result.completeExceptionally(failure);
-    }
-    if (gate != null) {
-      gate.runCancellationHandler();
-    }
-  }
-
+  /** Makes this the future of the open call {@code source}. */
   public <S extends @Nullable Object> CompletableFuture<T> copyResult(
       CompletableFuture<S> source, Function<S, T> converter) {
-    observeSource(
-        source,
-        (value, error) -> {
-          try {
-            if (error == null) {
-              publishResult(converter.apply(value), null);
-            } else {
-              publishError(error);
-            }
-          } catch (Throwable conversionError) {
-            publishError(conversionError);
-          }
-        });
+    CommitGate callGate = gate;
+    OpenCalls.Call call =
+        runtime.addCall(
+            error -> {
+              CommitGate.failCall(source, callGate, error);
+              // An earlier result may be waiting for the blocked thread.
+              observeSource(source, converter, null);
+            });
+    observeSource(source, converter, call);
     return this;
   }
 
-  /** The observer runs the application's callbacks, which no blocking caller must run. */
+  /** The result runs the application's callbacks, which no blocking caller must run. */
   private <S extends @Nullable Object> void observeSource(
-      CompletableFuture<S> source, BiConsumer<S, @Nullable Throwable> observer) {
+      CompletableFuture<S> source, Function<S, T> converter, OpenCalls.@Nullable Call call) {
     source.handle(
         (value, error) -> {
-          runtime.callbackExecutor().execute(() -> observer.accept(value, error));
+          runtime
+              .callbackExecutor()
+              .execute(
+                  () -> {
+                    if (call != null) {
+                      call.finishCall();
+                    }
+                    publishResult(value, error, converter);
+                  });
           return null;
         });
   }
 
-  private boolean publishResult(T value, @Nullable Throwable error) {
+  private <S extends @Nullable Object> boolean publishResult(
+      S value, @Nullable Throwable error, Function<S, T> converter) {
     if (error != null) {
       return publishError(error);
     }
+    T result;
+    try {
+      result = converter.apply(value);
+    } catch (Throwable conversionError) {
+      return publishError(conversionError);
+    }
     boolean isClaimed = tryClaimResult();
     if (isClaimed) {
-      setValue(value);
+      setValue(result);
     }
     return isClaimed;
   }

@@ -65,6 +65,19 @@ public final class CommitGate {
     };
   }
 
+  /**
+   * Fails {@code result} on any thread. It gets {@code error} if the transaction of {@code gate}
+   * then never commits, and otherwise an unknown outcome.
+   */
+  static void failCall(CompletableFuture<?> result, @Nullable CommitGate gate, Throwable error) {
+    if (gate == null) {
+      result.completeExceptionally(error);
+    } else if (!result.isDone()) {
+      result.completeExceptionally(gate.abandonCall(error));
+      gate.runCancellationHandler();
+    }
+  }
+
   /** Returns whether the attempt may send its prepare requests. */
   public synchronized boolean tryBeginCommit(TransactionId id) {
     if (!isCancelled) {

@@ -2,8 +2,8 @@ package io.intervalkv.client.internal.future;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +14,20 @@ import org.jspecify.annotations.Nullable;
  * @param isLoopThread whether the calling thread runs the event loop
  * @param timerFactory returns a future that completes with true after that many nanoseconds, unless
  *     it is completed earlier
- * @param callListener gets each result that an application can wait for, with the gate of its
- *     transaction; it may fail that result on another thread while the loop is blocked
  * @param callbackExecutor runs asynchronous bodies and callbacks at once, except on the thread of a
  *     blocking caller that is running the loop
  */
 public record FutureRuntime(
     BooleanSupplier isLoopThread,
     LongFunction<CompletableFuture<Boolean>> timerFactory,
-    BiConsumer<CompletableFuture<?>, @Nullable CommitGate> callListener,
-    Executor callbackExecutor) {}
+    OpenCalls openCalls,
+    Executor callbackExecutor) {
+  /** Registers {@code result}, whose failure must end the transaction of {@code gate}. */
+  public OpenCalls.Call addCall(CompletableFuture<?> result, @Nullable CommitGate gate) {
+    return addCall(error -> CommitGate.failCall(result, gate, error));
+  }
+
+  OpenCalls.Call addCall(Consumer<Throwable> failureHandler) {
+    return openCalls.addCall(failureHandler, isLoopThread.getAsBoolean());
+  }
+}

@@ -1,16 +1,13 @@
 package io.intervalkv.client.internal.future;
 
+import io.intervalkv.client.internal.future.OpenCalls.Call;
 import io.intervalkv.transport.netty.SessionIoLoop;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +34,6 @@ public final class LoopWatchdog {
   /** A busy loop is runnable too, so only a probe task reveals a busy wait. */
   private static final int SAMPLES_PER_PROBE = 8;
 
-  private static final int MIN_CALLS_PER_SWEEP = 8;
-
   /** How long the loop gets to resume before more calls fail. */
   private static final long RESUME_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -51,15 +46,8 @@ public final class LoopWatchdog {
   /** The sampling thread runs while this is not empty. Changes hold its lock. */
   private static final Set<LoopWatchdog> WATCHDOGS = ConcurrentHashMap.newKeySet();
 
-  private record Call(CompletableFuture<?> result, @Nullable CommitGate gate, boolean isFromLoop) {}
-
   private final SessionIoLoop loop;
-
-  /** Has no lock, for which the loop could wait behind a virtual thread without a carrier. */
-  private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
-
-  private final AtomicInteger callsUntilSweep = new AtomicInteger();
-  private volatile int sweepCallCount = MIN_CALLS_PER_SWEEP;
+  private final OpenCalls calls;
   private long sampleCount;
   private boolean isProbePending;
   private long blockedMillis;
@@ -67,37 +55,19 @@ public final class LoopWatchdog {
   /** Not null from the detection of a blocked loop until the loop has run the probe task. */
   private volatile @Nullable IllegalStateException failure;
 
-  private LoopWatchdog(SessionIoLoop loop) {
+  private LoopWatchdog(SessionIoLoop loop, OpenCalls calls) {
     this.loop = loop;
+    this.calls = calls;
   }
 
   /** The watchdog ends with {@code loop}. */
-  public static LoopWatchdog watchLoop(SessionIoLoop loop) {
-    LoopWatchdog watchdog = new LoopWatchdog(loop);
+  public static void watchLoop(SessionIoLoop loop, OpenCalls calls) {
     synchronized (WATCHDOGS) {
       if (WATCHDOGS.isEmpty()) {
         startThread("intervalkv-watchdog", LoopWatchdog::sampleLoops);
       }
-      WATCHDOGS.add(watchdog);
+      WATCHDOGS.add(new LoopWatchdog(loop, calls));
     }
-    return watchdog;
-  }
-
-  /** Completed calls are removed in batches, which is cheaper than a callback on each. */
-  public void addCall(CompletableFuture<?> result, @Nullable CommitGate gate) {
-    if (callsUntilSweep.decrementAndGet() <= 0) {
-      // The previous interval keeps other threads from repeating this sweep meanwhile.
-      callsUntilSweep.set(sweepCallCount);
-      calls.removeIf(call -> call.result().isDone());
-      sweepCallCount = MIN_CALLS_PER_SWEEP + calls.size();
-      callsUntilSweep.set(sweepCallCount);
-    }
-    calls.add(new Call(result, gate, loop.inEventLoop()));
-  }
-
-  private List<Call> listOpenCalls() {
-    calls.removeIf(call -> call.result().isDone());
-    return List.copyOf(calls);
   }
 
   private static void sampleLoops() {
@@ -131,7 +101,7 @@ public final class LoopWatchdog {
         handleBlockedLoop(loopThread);
       }
     } else if (isWaiting || ++sampleCount % SAMPLES_PER_PROBE == 0) {
-      if (!listOpenCalls().isEmpty()) {
+      if (!calls.listCalls().isEmpty()) {
         loop.execute(this::finishProbe);
         isProbePending = true;
       }
@@ -161,8 +131,8 @@ public final class LoopWatchdog {
       loopThread.interrupt();
     }
     List<Call> failedCalls =
-        listOpenCalls().stream()
-            .filter(call -> call.isFromLoop() || blockedMillis >= ALL_CALL_FAILURE_MILLIS)
+        calls.listCalls().stream()
+            .filter(call -> call.isFromLoop || blockedMillis >= ALL_CALL_FAILURE_MILLIS)
             .toList();
     if (!failedCalls.isEmpty()) {
       // The callbacks of these calls may block too.
@@ -177,8 +147,7 @@ public final class LoopWatchdog {
       if (error == null) {
         return;
       }
-      Call call = failedCalls.get(failedCalls.size() - count);
-      ClientFuture.failCall(call.result(), call.gate(), error);
+      failedCalls.get(failedCalls.size() - count).failCall(error);
       if (Integer.bitCount(count) == 1) {
         LockSupport.parkNanos(RESUME_NANOS);
       }

@@ -168,7 +168,7 @@ public final class AdmissionQueues {
       int resumedCount = 0;
       while (resumedCount < batchCount
           && !waiters.isEmpty()
-          && window.checkOpen(Long.MAX_VALUE, loop.getMonotonicNanos())
+          && (resource.isSheddable || window.checkOpen(Long.MAX_VALUE, loop.getMonotonicNanos()))
           && tryResumeNext()) {
         resumedCount++;
         progressNanos = loop.getMonotonicNanos();

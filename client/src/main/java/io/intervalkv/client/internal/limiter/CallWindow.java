@@ -1,110 +1,163 @@
 package io.intervalkv.client.internal.limiter;
 
-import io.intervalkv.protocol.flow.ProvenRate;
-import io.intervalkv.protocol.flow.SaturationDetector;
-import io.intervalkv.protocol.runtime.FlowControlSettings;
+import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /**
- * Bounds the running calls of a session while its loop or its machine is saturated, which no node
- * can measure. The bound follows a {@link DelayProbe}. Unlike a rate, it slows the session down
- * before any measurement, so it also works for hundreds of sessions with few calls each. Confined
- * to the loop, apart from {@link #isOpen} and {@link #isBounded}.
+ * Bounds the running calls of a session while a resource that all of them need has a queue. Unlike
+ * a rate, such a bound slows the session down before any further measurement, so it also works for
+ * hundreds of sessions with few calls each.
+ *
+ * <p>The {@link DelayProbe} and the {@link CommitDelay} give the samples. The first long delay
+ * holds the count of running calls, further ones lower it, and each short one raises it. So a stall
+ * closes the window only until the CPU is idle again. Only while the {@link LoadMeter} shows an
+ * excess does the window keep commits fast, and grow gradually. Confined to the loop, apart from
+ * {@link #isOpen}, {@link #isSaturated} and {@link #isLimiting}. See journal/session-limiter.md.
  */
 public final class CallWindow {
-  private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
   private static final double UNBOUNDED = Double.POSITIVE_INFINITY;
-  private static final long TARGET_NANOS = 3 * SETTINGS.loopDelayNanos();
 
-  /** Replies arrive in batches, so a sample is the highest delay of several probes. */
-  private static final long SAMPLE_NANOS = 3 * SETTINGS.sampleIntervalNanos();
+  /** A lower target would leave a busy loop idle between the batches of its replies. */
+  private static final long MIN_TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A load without an excess may have 16 times the tolerated delay of its commits. */
+  private static final double MIN_COMMIT_WEIGHT = 1.0 / 16;
+
+  /** Bounds the ratio that later samples inherit, each half of the previous one. */
+  private static final int MAX_INHERITED_RATIO = 8;
+
+  /** The highest relative growth of a saturated window in the latency of one commit. */
+  private static final double SATURATED_GROWTH = 0.25;
+
+  /** What an excess may run at first, in addition to twice the calls of the proven rate. */
+  private static final int MIN_INITIAL_COUNT = 3;
+
+  /** A window below the arrivals of this time is minimal: it cannot be the cause of a delay. */
+  private static final double MINIMAL_ARRIVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Bounds that count, because a caller that repeats refusals has any rate of arrivals. */
+  private static final int MAX_MINIMAL_COUNT = 32;
+
+  /** A delay that keeps the window minimal for this long has another cause. */
+  private static final long MAX_MINIMAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /**
+   * Replaces that time if only a single call is minimal. Hundreds of such sessions still delay each
+   * other, and if all accepted that delay, their windows would grow again.
+   */
+  private static final long MAX_SINGLE_CALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A bound that has delayed nothing for this long ends. */
   private static final long MAX_UNUSED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A shorter timeout expires before a threshold can drain the backlog of a sudden overload. */
-  private static final long MAX_SHORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private static final int INITIAL_SHORT_TIMEOUT_CALL_COUNT = 96;
+  /** A probe costs a wake-up, so an unbounded session starts one only after this many attempts. */
+  private static final int ATTEMPTS_PER_PROBE = 8;
 
-  /** A session with this many running calls probes continuously. */
+  /** A session with this many running calls, and a recent attempt, probes continuously. */
   private static final int BUSY_CALL_COUNT = 24;
 
-  private final DelayProbe probe;
-  private final IntSupplier runningCallCounter;
-  private final ProvenRate provenRate = new ProvenRate();
+  private static final long MAX_BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The first delay of any length counts as a stall, because a session has no CPU clock. */
-  private final SaturationDetector detector =
-      new SaturationDetector(SETTINGS.loopDelayNanos(), /* stepDurationNanos= */ 1);
+  private final DelayProbe probe;
+  private final LoadMeter load;
+  private final CommitDelay commitDelay = new CommitDelay();
+  private final ShortTimeoutWindow shortTimeoutWindow = new ShortTimeoutWindow();
+  private final IntSupplier runningCallCounter;
 
   private volatile double maxCallCount = UNBOUNDED;
+  private volatile boolean isSaturated;
 
-  /** Applies to calls with a short timeout. It grows until their commits have little time. */
-  private volatile int maxShortTimeoutCallCount = INITIAL_SHORT_TIMEOUT_CALL_COUNT;
+  /** The delay of the last samples, relative to its target. */
+  private double previousRatio;
 
-  private long previousDelayNanos;
-  private int previousPeakCount;
-  private long waitNanos = Long.MIN_VALUE;
-  private long shortTimeoutWaitNanos = Long.MIN_VALUE;
+  private boolean wasExcessive;
   private int attemptsSinceProbe;
+  private long attemptNanos;
+  private long probeStartNanos;
+  private long sampleNanos;
+  private long waitNanos = Long.MIN_VALUE;
 
-  // The present sample.
-  private long sampleStartNanos;
-  private int attemptCount;
-  private int peakCallCount;
-  private int lateCommitCount;
-  private boolean hasTightCommit;
+  // Since when the window is minimal, and the samples above the tolerated latency in that time.
+  private long minimalStartNanos;
+  private int slowSampleCount;
+  private double inverseSlowNanosSum;
 
-  CallWindow(DelayProbe probe, IntSupplier runningCallCounter, long nowNanos) {
-    this.probe = probe;
+  /**
+   * @param virtualThreadStarter see {@link DelayProbe}
+   * @param openingListener runs on any thread when the window may grow without the end of a call
+   */
+  CallWindow(
+      EventLoop loop,
+      Predicate<Runnable> virtualThreadStarter,
+      IntSupplier runningCallCounter,
+      LoadMeter load,
+      Runnable openingListener) {
+    this.probe =
+        new DelayProbe(
+            loop,
+            virtualThreadStarter,
+            () -> {
+              if (!load.isExcessive()) {
+                openingListener.run();
+              }
+            });
     this.runningCallCounter = runningCallCounter;
-    sampleStartNanos = nowNanos;
+    this.load = load;
   }
 
   /** Returns whether one more call may run. */
   boolean isOpen(long timeoutNanos) {
-    double maxCount =
-        timeoutNanos < MAX_SHORT_TIMEOUT_NANOS
-            ? Math.min(maxCallCount, maxShortTimeoutCallCount)
-            : maxCallCount;
-    return maxCount == UNBOUNDED || runningCallCounter.getAsInt() < maxCount;
+    return runningCallCounter.getAsInt() + 1
+        <= Math.min(maxCallCount, shortTimeoutWindow.getMaxCallCount(timeoutNanos));
   }
 
   /** Like {@link #isOpen}, for a call that otherwise waits. */
   boolean checkOpen(long timeoutNanos, long nowNanos) {
+    updateBounds(nowNanos);
     if (isOpen(timeoutNanos)) {
       return true;
     }
     if (isOpen(Long.MAX_VALUE)) {
-      shortTimeoutWaitNanos = nowNanos;
+      shortTimeoutWindow.recordWait(nowNanos);
     } else {
       waitNanos = nowNanos;
+      startProbe(nowNanos, /* isUrgent= */ !load.isExcessive() && previousRatio < 1);
     }
-    updateSample(nowNanos, /* isProbeDue= */ true);
     return false;
   }
 
-  /** Returns whether the session's own CPU limits its calls. */
-  public boolean isBounded() {
-    return maxCallCount != UNBOUNDED;
+  /** Returns whether the bound has been lowered, and has not ended since. */
+  public boolean isSaturated() {
+    return isSaturated;
   }
 
-  /** Returns whether either bound has recently delayed a call. */
+  /** Returns whether the session is saturated, or a call with a short timeout has just waited. */
   public boolean isLimiting(long nowNanos) {
-    return isBounded() || shortTimeoutWaitNanos > nowNanos - MAX_UNUSED_NANOS;
+    return isSaturated || shortTimeoutWindow.hasWaitSince(nowNanos - MAX_UNUSED_NANOS);
   }
 
   /** Reports an admitted attempt. */
   public void recordAttempt(long nowNanos) {
-    attemptCount++;
-    // A probe costs a wake-up, so a session with few calls starts one only now and then.
-    updateSample(
-        nowNanos,
-        ++attemptsSinceProbe >= SETTINGS.minRequestCount()
-            || isBounded()
-            || previousDelayNanos > TARGET_NANOS);
+    attemptNanos = nowNanos;
+    updateBounds(nowNanos);
+    if (++attemptsSinceProbe >= ATTEMPTS_PER_PROBE
+        || load.isExcessive()
+        || maxCallCount != UNBOUNDED) {
+      startProbe(nowNanos, /* isUrgent= */ false);
+    }
+  }
+
+  /**
+   * Reports the end of a commit that is not large.
+   *
+   * @param shardMask has the bit {@code 1L << shardId} for each shard of the commit
+   */
+  public void recordCommit(long latencyNanos, long shardMask) {
+    commitDelay.recordCommit(latencyNanos, shardMask, isSaturated);
   }
 
   /**
@@ -113,61 +166,135 @@ public final class CallWindow {
    * @param isLate whether an overload has left it too little
    */
   public void recordTightCommit(boolean isLate) {
-    hasTightCommit = true;
-    lateCommitCount += isLate ? 1 : 0;
+    shortTimeoutWindow.recordTightCommit(isLate);
   }
 
-  private void updateSample(long nowNanos, boolean isProbeDue) {
-    peakCallCount = Math.max(peakCallCount, runningCallCounter.getAsInt());
-    long delayNanos =
-        nowNanos - sampleStartNanos < SAMPLE_NANOS ? -1 : probe.takeDelayNanos(nowNanos);
-    if (isProbeDue) {
+  private void startProbe(long nowNanos, boolean isUrgent) {
+    if ((isUrgent || nowNanos - probeStartNanos >= PROBE_INTERVAL_NANOS)
+        && probe.tryStartProbe(nowNanos, this::handleTimer)) {
       attemptsSinceProbe = 0;
-      probe.startProbe(nowNanos, this::handleTimer);
-    }
-    if (delayNanos >= 0) {
-      updateBound(delayNanos, nowNanos);
-      updateShortTimeoutBound();
-      previousDelayNanos = delayNanos;
-      previousPeakCount = peakCallCount;
-      sampleStartNanos = nowNanos;
-      attemptCount = 0;
-      peakCallCount = 0;
+      probeStartNanos = nowNanos;
     }
   }
 
+  /** Replies arrive in batches, which a probe between two of them would miss. */
   private void handleTimer(long nowNanos) {
-    updateSample(nowNanos, attemptCount > 0 && peakCallCount >= BUSY_CALL_COUNT);
+    if (nowNanos - attemptNanos < MAX_BUSY_GAP_NANOS && isBusy()) {
+      updateBounds(nowNanos);
+      startProbe(nowNanos, /* isUrgent= */ true);
+    }
   }
 
-  private void updateBound(long delayNanos, long nowNanos) {
-    long intervalNanos = nowNanos - sampleStartNanos;
-    detector.addSample(delayNanos, /* stallNanos= */ 0, intervalNanos);
-    provenRate.addSample(attemptCount, intervalNanos, delayNanos <= TARGET_NANOS && !isBounded());
-    double ratio = (double) Math.min(delayNanos, previousDelayNanos) / TARGET_NANOS;
-    boolean isLimiting = waitNanos >= sampleStartNanos;
-    boolean isSaturated = (detector.hasGrown() && provenRate.isExceeded()) || detector.isStanding();
-    if (ratio > 1 && (isLimiting || isSaturated)) {
-      double callCount = Math.min(maxCallCount, Math.max(peakCallCount, previousPeakCount));
-      maxCallCount = Math.max(1, Math.max(0.5, 1 / Math.sqrt(ratio)) * callCount);
-      waitNanos = nowNanos;
+  private boolean isBusy() {
+    return runningCallCounter.getAsInt() >= BUSY_CALL_COUNT;
+  }
+
+  private void updateBounds(long nowNanos) {
+    load.updateRates(nowNanos);
+    if (load.isExcessive() && !wasExcessive && commitDelay.hasRecentSample(nowNanos)) {
+      startSlowly(nowNanos);
+    }
+    wasExcessive = load.isExcessive();
+    shortTimeoutWindow.updateBound(nowNanos);
+    long delayNanos = probe.takeResultNanos();
+    if (delayNanos != DelayProbe.NO_RESULT) {
+      addSample(delayNanos / getTargetNanos(), nowNanos);
+    } else if (maxCallCount == UNBOUNDED && probe.getPendingNanos(nowNanos) >= getTargetNanos()) {
+      limitCount(runningCallCounter.getAsInt(), nowNanos);
+    }
+  }
+
+  /** Slow commits show a machine that others keep busy, whose delay no window removes. */
+  private double getTargetNanos() {
+    return Math.max((double) MIN_TARGET_NANOS, commitDelay.getUsualNanos());
+  }
+
+  /**
+   * A quiet session has too few commits in one latency to tell a slow shard from a general delay,
+   * so it would react far too late. A busier one waits, because its excess may be for one shard.
+   */
+  private void startSlowly(long nowNanos) {
+    double provenCount = load.computeProvenCount(commitDelay.getResponseNanos());
+    if (provenCount < CommitDelay.MAX_SLOW_COUNT) {
+      limitCount(
+          Math.max(MIN_INITIAL_COUNT + 2 * provenCount, runningCallCounter.getAsInt()), nowNanos);
+      sampleNanos = nowNanos;
+    }
+  }
+
+  private void limitCount(double callCount, long nowNanos) {
+    maxCallCount = Math.max(1, Math.min(maxCallCount, callCount));
+    waitNanos = nowNanos;
+  }
+
+  private void addSample(double probeRatio, long nowNanos) {
+    boolean isExcessive = load.isExcessive();
+    double commitRatio = commitDelay.takeDelayRatio(nowNanos, isSaturated, isExcessive);
+    double ratio = Math.max(probeRatio, commitRatio * computeCommitWeight());
+    if (isExcessive && ratio < 1 && commitRatio == CommitDelay.NO_RATIO) {
+      return;
+    }
+    // A step takes effect only after a commit's latency, so it is spread over that time.
+    double weight = Math.min(1, (nowNanos - sampleNanos) / commitDelay.getResponseNanos());
+    // The work of a saturated loop arrives in batches, between which a probe can find it idle.
+    double recentRatio =
+        isExcessive ? Math.max(ratio, Math.min(previousRatio, MAX_INHERITED_RATIO) / 2) : ratio;
+    if (ratio >= 1) {
+      limitCount(runningCallCounter.getAsInt(), nowNanos);
+      if (previousRatio >= 1) {
+        lowerCount(Math.min(ratio, previousRatio), weight, nowNanos);
+      }
+    } else if (waitNanos >= sampleNanos) {
+      double growth = isExcessive && isSaturated ? SATURATED_GROWTH * weight : 1;
+      maxCallCount = maxCallCount * (1 + growth * Math.max(0, 1 - recentRatio));
     } else if (waitNanos < nowNanos - MAX_UNUSED_NANOS) {
       maxCallCount = UNBOUNDED;
-    } else if (isLimiting && delayNanos < TARGET_NANOS) {
-      maxCallCount = maxCallCount * (1.5 - 0.5 * delayNanos / TARGET_NANOS);
+      isSaturated = false;
+    }
+    acceptUnavoidableDelay(commitRatio, nowNanos);
+    previousRatio = recentRatio;
+    sampleNanos = nowNanos;
+  }
+
+  /**
+   * A small excess may fit into the cluster at a higher latency. The window would otherwise keep
+   * the proven rate below the arrivals, and so prolong that excess.
+   */
+  private double computeCommitWeight() {
+    return Math.max(MIN_COMMIT_WEIGHT, Math.min(1, load.computeRelativeExcess()));
+  }
+
+  private void lowerCount(double ratio, double weight, long nowNanos) {
+    double factor = 1 - weight * Math.min(0.5, 1 - 1 / Math.sqrt(ratio));
+    // The calls above the bound have yet to end, so their delay says nothing about it.
+    limitCount(Math.max(factor * maxCallCount, runningCallCounter.getAsInt() / 2.0), nowNanos);
+    isSaturated = true;
+  }
+
+  /** A fast commit does not restart the wait, or a fluctuating delay would never be accepted. */
+  private void acceptUnavoidableDelay(double commitRatio, long nowNanos) {
+    double minCount =
+        Math.max(
+            load.computeProvenCount(commitDelay.getUsualNanos()),
+            Math.min(MAX_MINIMAL_COUNT, load.computeArrivalCount(MINIMAL_ARRIVAL_NANOS)));
+    if (maxCallCount >= Math.max(2, minCount)) {
+      restartMinimalPeriod(nowNanos);
+    } else if (commitRatio >= 1) {
+      slowSampleCount++;
+      inverseSlowNanosSum += 1.0 / commitDelay.getSampleLatencyNanos();
+      long maxNanos = minCount < 2 ? MAX_SINGLE_CALL_NANOS : MAX_MINIMAL_NANOS;
+      if (nowNanos - minimalStartNanos >= maxNanos) {
+        // The harmonic mean ignores a burst's peak. The minimum would leave most samples slow.
+        commitDelay.acceptLatency(Math.round(slowSampleCount / inverseSlowNanosSum));
+        isSaturated = false;
+        restartMinimalPeriod(nowNanos);
+      }
     }
   }
 
-  private void updateShortTimeoutBound() {
-    int callCount = maxShortTimeoutCallCount;
-    if (lateCommitCount > 0) {
-      // A single commit is also late if it has waited for a key.
-      maxShortTimeoutCallCount =
-          Math.max(BUSY_CALL_COUNT, callCount - Math.min(lateCommitCount, callCount / 4));
-    } else if (!hasTightCommit && shortTimeoutWaitNanos >= sampleStartNanos) {
-      maxShortTimeoutCallCount = callCount + callCount / 16;
-    }
-    lateCommitCount = 0;
-    hasTightCommit = false;
+  private void restartMinimalPeriod(long nowNanos) {
+    minimalStartNanos = nowNanos;
+    slowSampleCount = 0;
+    inverseSlowNanosSum = 0;
   }
 }

@@ -1,8 +1,7 @@
 package io.intervalkv.client.internal.limiter;
 
 import io.intervalkv.protocol.runtime.EventLoop;
-import io.intervalkv.protocol.runtime.FlowControlSettings;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -12,54 +11,71 @@ import java.util.function.Predicate;
  * a new virtual thread. Confined to the loop, apart from {@link #finishProbe}.
  */
 final class DelayProbe {
-  private static final long TIMER_NANOS = FlowControlSettings.DEFAULT.sampleIntervalNanos() / 2;
+  static final long NO_RESULT = -1;
+
+  /** Lets the thread sleep, so that the probe includes its wait for a core. */
+  private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final long NO_PROBE = Long.MAX_VALUE;
 
   private final EventLoop loop;
   private final Predicate<Runnable> virtualThreadStarter;
-  private final AtomicLong maxDelayNanos = new AtomicLong(-1);
+  private final Runnable resultListener;
+  private volatile long resultNanos = NO_RESULT;
+
+  /** Stays set until the result is taken. */
   private volatile long dueNanos = NO_PROBE;
 
   /**
    * @param virtualThreadStarter runs a task on a new virtual thread if the session's callers are
    *     virtual, and returns whether they are
+   * @param resultListener runs after each probe, on any thread
    */
-  DelayProbe(EventLoop loop, Predicate<Runnable> virtualThreadStarter) {
+  DelayProbe(EventLoop loop, Predicate<Runnable> virtualThreadStarter, Runnable resultListener) {
     this.loop = loop;
     this.virtualThreadStarter = virtualThreadStarter;
-  }
-
-  /** Has no effect while a probe is pending. {@code timerListener} gets the time after a timer. */
-  void startProbe(long nowNanos, LongConsumer timerListener) {
-    if (dueNanos == NO_PROBE) {
-      dueNanos = nowNanos;
-      if (!virtualThreadStarter.test(this::finishProbe)) {
-        dueNanos = nowNanos + TIMER_NANOS;
-        loop.schedule(
-            TIMER_NANOS,
-            () -> {
-              finishProbe();
-              timerListener.accept(loop.getMonotonicNanos());
-            });
-      }
-    }
-  }
-
-  private void finishProbe() {
-    maxDelayNanos.accumulateAndGet(Math.max(0, loop.getMonotonicNanos() - dueNanos), Math::max);
-    dueNanos = NO_PROBE;
+    this.resultListener = resultListener;
   }
 
   /**
-   * Returns the highest delay since the previous call, or a negative value if there was no probe. A
-   * probe that starves counts too.
+   * Returns false until the result of the previous probe is taken. {@code timerListener} gets the
+   * time after a timer.
    */
-  long takeDelayNanos(long nowNanos) {
+  boolean tryStartProbe(long nowNanos, LongConsumer timerListener) {
+    if (dueNanos != NO_PROBE) {
+      return false;
+    }
+    dueNanos = nowNanos;
+    if (!virtualThreadStarter.test(this::finishProbe)) {
+      dueNanos = nowNanos + TIMER_NANOS;
+      loop.schedule(
+          TIMER_NANOS,
+          () -> {
+            finishProbe();
+            timerListener.accept(loop.getMonotonicNanos());
+          });
+    }
+    return true;
+  }
+
+  private void finishProbe() {
+    resultNanos = Math.max(0, loop.getMonotonicNanos() - dueNanos);
+    resultListener.run();
+  }
+
+  /** Returns the delay of a finished probe once, and otherwise {@link #NO_RESULT}. */
+  long takeResultNanos() {
+    long delayNanos = resultNanos;
+    if (delayNanos != NO_RESULT) {
+      resultNanos = NO_RESULT;
+      dueNanos = NO_PROBE;
+    }
+    return delayNanos;
+  }
+
+  /** Returns the delay of the present probe so far, or a negative value. */
+  long getPendingNanos(long nowNanos) {
     long probeDueNanos = dueNanos;
-    long pendingNanos =
-        nowNanos - probeDueNanos > TIMER_NANOS && probeDueNanos != NO_PROBE
-            ? nowNanos - probeDueNanos
-            : -1;
-    return Math.max(maxDelayNanos.getAndSet(-1), pendingNanos);
+    return probeDueNanos == NO_PROBE ? NO_RESULT : nowNanos - probeDueNanos;
   }
 }

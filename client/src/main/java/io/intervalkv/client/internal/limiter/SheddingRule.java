@@ -34,6 +34,7 @@ public final class SheddingRule {
   private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop loop;
+  private final LoadMeter load;
   private final IntSupplier openCallCounter;
   private long periodNanos;
   private long periodStartNanos;
@@ -42,12 +43,14 @@ public final class SheddingRule {
   private int expiredCount;
   private int risingPeriodCount;
   private boolean hasLocalWait;
+  private long localWaitNanos;
   private boolean hasLongWait;
   private volatile long overloadEndNanos;
   private volatile long sheddingEndNanos;
 
-  SheddingRule(EventLoop loop, IntSupplier openCallCounter) {
+  SheddingRule(EventLoop loop, LoadMeter load, IntSupplier openCallCounter) {
     this.loop = loop;
+    this.load = load;
     this.openCallCounter = openCallCounter;
   }
 
@@ -60,18 +63,23 @@ public final class SheddingRule {
    * Reports that a call is still not admitted after {@code waitNanos}, and returns whether to
    * refuse it. A refusal at this point is expensive, and a slow leader often recovers in a second.
    *
-   * @param isLocal whether the session's own CPU is saturated
+   * @param isLocal whether the session's loop or its {@link CallWindow} is saturated
    * @param isExcess whether so many calls wait that those with short waits must go too
    */
   boolean shouldRefuse(long timeoutNanos, long waitNanos, boolean isLocal, boolean isExcess) {
+    return checkLongWait(timeoutNanos, waitNanos, isLocal)
+        && ((isExcess && load.isExcessive() && isShedding()) || isOverdue(timeoutNanos, waitNanos));
+  }
+
+  /** Reports a wait like {@link #shouldRefuse}, and returns false if it is too short to count. */
+  boolean checkLongWait(long timeoutNanos, long waitNanos, boolean isLocal) {
     if (waitNanos < computePeriodNanos(timeoutNanos) / SHORT_WAIT_DIVISOR) {
       return false;
     }
     long nowNanos = loop.getMonotonicNanos();
     recordWait(timeoutNanos, waitNanos, isLocal, nowNanos >= overloadEndNanos);
     overloadEndNanos = nowNanos + MAX_GAP_NANOS;
-    return isShedding()
-        && (isExcess || waitNanos >= MAX_WAIT_PERIOD_COUNT * computePeriodNanos(timeoutNanos));
+    return true;
   }
 
   /**
@@ -86,18 +94,19 @@ public final class SheddingRule {
    *
    * @param isContinued whether it also did so in its previous iteration
    */
-  void recordStartBacklog(long timeoutNanos, boolean isContinued) {
+  void recordStartBacklog(long timeoutNanos, long waitNanos, boolean isContinued) {
     long nowNanos = loop.getMonotonicNanos();
     recordWait(
-        timeoutNanos,
-        /* waitNanos= */ timeoutNanos,
-        /* isLocal= */ true,
-        !isContinued && nowNanos >= overloadEndNanos);
+        timeoutNanos, waitNanos, /* isLocal= */ true, !isContinued && nowNanos >= overloadEndNanos);
   }
 
-  /** Returns whether the session sheds, and a call has waited for an eighth of its timeout. */
+  /** Returns whether the session sheds, and a call that is no excess has waited too long. */
   boolean isOverdue(long timeoutNanos, long waitNanos) {
-    return waitNanos >= timeoutNanos / MIN_PERIODS_PER_TIMEOUT && isShedding();
+    long maxWaitNanos =
+        load.isExcessive()
+            ? MAX_WAIT_PERIOD_COUNT * computePeriodNanos(timeoutNanos)
+            : timeoutNanos / 2;
+    return waitNanos >= maxWaitNanos && isShedding();
   }
 
   /** Reports that a new call was refused because enough others wait for their admission. */
@@ -125,11 +134,15 @@ public final class SheddingRule {
   private void recordWait(
       long timeoutNanos, long waitNanos, boolean isLocal, boolean isNewOverload) {
     long nowNanos = loop.getMonotonicNanos();
+    load.updateRates(nowNanos);
     long callPeriodNanos = computePeriodNanos(timeoutNanos);
     periodNanos = isNewOverload ? callPeriodNanos : Math.max(periodNanos, callPeriodNanos);
-    hasLocalWait = isLocal || (hasLocalWait && !isNewOverload);
+    localWaitNanos = isLocal ? nowNanos : localWaitNanos;
+    hasLocalWait =
+        isLocal || (hasLocalWait && !isNewOverload && nowNanos - localWaitNanos < periodNanos / 2);
     int callCount = openCallCounter.getAsInt();
-    long lengthNanos = periodNanos / (isUrgent() ? 4 : 1);
+    long lengthNanos =
+        isUrgent() ? periodNanos / 4 : hasLocalWait ? periodNanos * 2 / 3 : periodNanos;
     hasLongWait =
         waitNanos >= MIN_WAIT_PERIOD_COUNT * lengthNanos || (hasLongWait && !isNewOverload);
     if (isNewOverload || nowNanos - periodStartNanos >= lengthNanos) {

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /**
  * The calls that a session has yet to start, with the earliest deadline first. They wait for the
@@ -28,7 +27,12 @@ public final class StartQueue {
   public record Call(Runnable startHandler, Consumer<DatabaseOverloadedException> refusalHandler) {}
 
   private record Entry(
-      Call call, long arrivalNanos, long timeoutNanos, long refusalNanos, long sequenceNumber) {}
+      Call call,
+      boolean isBlocking,
+      long arrivalNanos,
+      long timeoutNanos,
+      long refusalNanos,
+      long sequenceNumber) {}
 
   private final EventLoop loop;
   private final SheddingRule shedding;
@@ -38,7 +42,6 @@ public final class StartQueue {
           Comparator.comparingLong(Entry::refusalNanos).thenComparingLong(Entry::sequenceNumber));
   private final AtomicInteger callCount;
   private final BooleanSupplier shardBacklogCheck;
-  private final IntSupplier maxWaitingCounter;
   private final AtomicLong nextSequenceNumber = new AtomicLong();
 
   /** Stays true while the next slice waits for the window. */
@@ -52,16 +55,13 @@ public final class StartQueue {
    * @param callCount is kept equal to the count of the queued calls
    * @param shardBacklogCheck returns whether a new call would only wait for its shards, which costs
    *     more
-   * @param maxWaitingCounter returns how many calls should wait while the session sheds
    */
   StartQueue(
       EventLoop loop,
       SheddingRule shedding,
       CallWindow window,
       AtomicInteger callCount,
-      BooleanSupplier shardBacklogCheck,
-      IntSupplier maxWaitingCounter) {
-    this.maxWaitingCounter = maxWaitingCounter;
+      BooleanSupplier shardBacklogCheck) {
     this.shardBacklogCheck = shardBacklogCheck;
     this.loop = loop;
     this.shedding = shedding;
@@ -71,11 +71,24 @@ public final class StartQueue {
 
   /** Starts {@code call} on this thread if the queue is closed. */
   public void addCall(Call call, long deadlineNanos) {
+    addEntry(call, /* isBlocking= */ false, deadlineNanos);
+  }
+
+  /**
+   * Like {@link #addCall}, but only its deadline refuses {@code call}. The JVM deoptimizes each
+   * frame of a waiting thread that gets its first exception, which costs as much as a commit.
+   */
+  void addBlockingCall(Call call, long deadlineNanos) {
+    addEntry(call, /* isBlocking= */ true, deadlineNanos);
+  }
+
+  private void addEntry(Call call, boolean isBlocking, long deadlineNanos) {
     long nowNanos = loop.getMonotonicNanos();
     long refusalNanos = TransactionLimiter.computeRefusalNanos(nowNanos, deadlineNanos);
     entries.add(
         new Entry(
             call,
+            isBlocking,
             nowNanos,
             deadlineNanos - nowNanos,
             refusalNanos,
@@ -120,27 +133,27 @@ public final class StartQueue {
     long nowNanos = loop.getMonotonicNanos();
     long endNanos = nowNanos + MAX_SLICE_NANOS;
     long timeoutNanos = 0;
+    long waitNanos = 0;
     int startCount = 0;
+    boolean hasExpiry = false;
     for (Entry entry;
         startCount < MAX_SLICE_START_COUNT
             && nowNanos < endNanos
             && (entry = entries.pollFirst()) != null;
         nowNanos = loop.getMonotonicNanos()) {
       timeoutNanos = entry.timeoutNanos;
-      long waitNanos = nowNanos - entry.arrivalNanos;
+      waitNanos = nowNanos - entry.arrivalNanos;
       boolean isLate =
           hasBacklog
-              && (nowNanos >= entry.refusalNanos || shedding.isOverdue(timeoutNanos, waitNanos));
+              && (nowNanos >= entry.refusalNanos
+                  || (!entry.isBlocking && shedding.isOverdue(timeoutNanos, waitNanos)));
       boolean isStarted =
           !isLate && !shardBacklogCheck.getAsBoolean() && window.checkOpen(timeoutNanos, nowNanos);
       if (isLate) {
         shedding.recordExpiry();
-      } else if (!isStarted
-          && !shedding.shouldRefuse(
-              timeoutNanos,
-              waitNanos,
-              window.isBounded(),
-              callCount.get() > 2 * maxWaitingCounter.getAsInt())) {
+        hasExpiry = true;
+      } else if (!isStarted) {
+        shedding.checkLongWait(timeoutNanos, waitNanos, window.isSaturated());
         entries.add(entry);
         waitForWindow(Math.min(POLL_INTERVAL_NANOS, timeoutNanos / 16));
         return;
@@ -159,9 +172,12 @@ public final class StartQueue {
     }
     isSlicePending.set(false);
     if (entries.isEmpty()) {
-      shedding.finishStartBacklog();
+      // A backlog that was refused instead of served does not show the end of an overload.
+      if (!hasExpiry) {
+        shedding.finishStartBacklog();
+      }
     } else if (!isSlicePending.getAndSet(true)) {
-      shedding.recordStartBacklog(timeoutNanos, hasBacklog);
+      shedding.recordStartBacklog(timeoutNanos, waitNanos, hasBacklog);
       // Unlike a task, a timer runs only after the next input.
       loop.schedule(0, () -> runSlice(/* hasBacklog= */ true));
     }
@@ -183,8 +199,8 @@ public final class StartQueue {
   /** {@code isLocal} is false if the session waits for an overload that affects all shards. */
   DatabaseOverloadedException createRefusal(boolean isLocal, String effect) {
     return new DatabaseOverloadedException(
-        (isLocal || window.isBounded()
-                ? "the session or its machine is"
+        (isLocal || window.isSaturated()
+                ? "the session, its machine, or the whole cluster is"
                 : "the proxy, or the leaders that most calls need, are")
             + " overloaded; "
             + effect);

@@ -1,6 +1,7 @@
 package io.intervalkv.client.internal.limiter;
 
 import io.intervalkv.client.DatabaseOverloadedException;
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.internal.future.Futures;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.runtime.EventLoop;
@@ -34,6 +35,9 @@ public final class TransactionLimiter {
    * In an overload that affects all calls, this many may wait, or a quarter of the running ones.
    */
   private static final int MIN_SHEDDING_QUEUE_COUNT = 2;
+
+  /** A load without an excess may queue the calls of this time, which a few stalls can cause. */
+  private static final double MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** More large commits would only compete for the same queues of the nodes. */
   private static final long MAX_LARGE_COMMIT_BYTES = 32 << 20;
@@ -77,11 +81,13 @@ public final class TransactionLimiter {
   public final AdmissionQueues queues;
   public final BurstBudget burstBudget;
   public final Priorities priorities = new Priorities();
+  private BooleanSupplier outageCapacityCheck;
   private long largeCommitBytes;
   private double throttledRatio;
   private long overloadCheckNanos = Long.MIN_VALUE;
 
   private final EventLoop loop;
+  private final LoadMeter load;
   private final long maxCallCount;
   private final long maxValueBytes;
   private final AtomicInteger callCount = new AtomicInteger();
@@ -97,20 +103,13 @@ public final class TransactionLimiter {
     this.loop = loop;
     maxCallCount = maxHeapBytes / 2 / CALL_BYTES;
     maxValueBytes = maxHeapBytes / 4;
-    shedding = new SheddingRule(loop, callCount::get);
+    outageCapacityCheck = () -> callCount.get() <= maxCallCount / 2;
+    load = new LoadMeter(this::hasShedBacklog, loop.getMonotonicNanos());
+    shedding = new SheddingRule(loop, load, callCount::get);
     window =
         new CallWindow(
-            new DelayProbe(loop, virtualThreadStarter),
-            this::getRunningCount,
-            loop.getMonotonicNanos());
-    startQueue =
-        new StartQueue(
-            loop,
-            shedding,
-            window,
-            queuedCallCount,
-            () -> hasEnoughWaiters(0),
-            this::getMaxWaitingCount);
+            loop, virtualThreadStarter, this::getStartedCount, load, this::wakeStartQueue);
+    startQueue = new StartQueue(loop, shedding, window, queuedCallCount, () -> hasEnoughWaiters(0));
     queues = new AdmissionQueues(loop, shedding, window, startQueue);
     burstBudget = new BurstBudget(loop.getMonotonicNanos());
   }
@@ -135,24 +134,43 @@ public final class TransactionLimiter {
   /** Counts a new call until {@code result} is complete, or returns its refusal. */
   public @Nullable DatabaseOverloadedException tryAcceptCall(
       CompletableFuture<?> result, @Nullable BodyMemory memory) {
+    DatabaseOverloadedException refusal = refuseExcessCall(memory);
+    if (refusal == null) {
+      countCall(result, memory);
+    }
+    return refusal;
+  }
+
+  /** Returns the refusal of a new call. If that is null, the call has not been counted. */
+  public @Nullable DatabaseOverloadedException refuseExcessCall(@Nullable BodyMemory memory) {
+    DatabaseOverloadedException refusal = findRefusal(memory);
+    if (refusal != null) {
+      load.recordArrival();
+    }
+    return refusal;
+  }
+
+  private @Nullable DatabaseOverloadedException findRefusal(@Nullable BodyMemory memory) {
     if (isFull(memory)) {
       return new DatabaseOverloadedException(
           "the session is overloaded; its open calls have reached their share of the heap");
     }
-    if (shedding.isShedding()
-        && (hasEnoughWaiters(queuedCallCount.get())
-            || (window.isBounded() && queuedCallCount.get() >= getMaxWaitingCount()))) {
+    int queuedCount = queuedCallCount.get();
+    if (!shedding.isShedding()
+        || (!load.isExcessive() && queuedCount < load.computeProvenCount(MAX_BACKLOG_NANOS))) {
+      return null;
+    }
+    if (hasEnoughWaiters(queuedCount)
+        || (queuedCount >= getMaxWaitingCount() && window.isLimiting(loop.getMonotonicNanos()))) {
       shedding.recordRefusal();
       return startQueue.createRefusal(
           /* isLocal= */ !isClusterOverloaded,
           "calls keep arriving faster than they can be served");
     }
-    if (shedding.isShedding() && queuedCallCount.get() >= MAX_SHEDDING_QUEUE_COUNT) {
-      return new DatabaseOverloadedException(
-          "the session is overloaded; calls keep arriving faster than it can start them");
-    }
-    countCall(result, memory);
-    return null;
+    return queuedCount < MAX_SHEDDING_QUEUE_COUNT
+        ? null
+        : new DatabaseOverloadedException(
+            "the session is overloaded; calls keep arriving faster than it can start them");
   }
 
   /** Returns whether thresholds affect nearly every call, and enough wait for any free capacity. */
@@ -199,22 +217,33 @@ public final class TransactionLimiter {
     }
     CompletableFuture<@Nullable DatabaseOverloadedException> start =
         result.handle((value, error) -> null);
-    startQueue.addCall(
+    startQueue.addBlockingCall(
         new StartQueue.Call(() -> start.complete(null), start::complete), deadlineNanos);
     return Futures.awaitResult(start);
   }
 
   /** Counts a call until {@code result} is complete, without applying any bound. */
   public void countCall(CompletableFuture<?> result, @Nullable BodyMemory memory) {
+    load.recordArrival();
     addCalls(memory, 1);
-    result.handle((value, error) -> addCalls(memory, -1));
+    result.handle(
+        (value, error) -> {
+          if (!(error instanceof DatabaseUnavailableException)) {
+            load.recordServedCall();
+          }
+          return addCalls(memory, -1);
+        });
   }
 
   /**
    * Returns whether one more call may wait for an unavailable shard. The rest is for the others.
    */
   public boolean hasOutageCapacity() {
-    return callCount.get() <= maxCallCount / 2;
+    return outageCapacityCheck.getAsBoolean();
+  }
+
+  public void setOutageCapacityCheck(BooleanSupplier capacityCheck) {
+    outageCapacityCheck = capacityCheck;
   }
 
   /**
@@ -235,7 +264,7 @@ public final class TransactionLimiter {
       }
     } else if (!isClusterOverloaded && nowNanos >= overloadCheckNanos) {
       overloadCheckNanos = nowNanos + OVERLOAD_CHECK_INTERVAL_NANOS;
-      isClusterOverloaded = window.isBounded() || clusterOverloadCheck.getAsBoolean();
+      isClusterOverloaded = window.isSaturated() || clusterOverloadCheck.getAsBoolean();
     }
   }
 
@@ -245,7 +274,7 @@ public final class TransactionLimiter {
         isClusterOverloaded
             ? queues.getSheddableCount() > 2 * getMaxWaitingCount()
             : shedding.isUrgent();
-    return shedding.shouldRefuse(timeoutNanos, waitNanos, window.isBounded(), isExcess);
+    return shedding.shouldRefuse(timeoutNanos, waitNanos, window.isSaturated(), isExcess);
   }
 
   public boolean hasLargeCommitCapacity() {
@@ -255,6 +284,19 @@ public final class TransactionLimiter {
   /** {@code sizeBytes} is negative at the end of a large commit. */
   public void addLargeCommitBytes(int sizeBytes) {
     largeCommitBytes += sizeBytes;
+  }
+
+  private boolean hasShedBacklog() {
+    return shedding.isShedding() && getRunningCount() < callCount.get();
+  }
+
+  private void wakeStartQueue() {
+    startQueue.wakeQueue();
+  }
+
+  /** A call that waits for a threshold keeps its share of the window, and so its precedence. */
+  private int getStartedCount() {
+    return getRunningCount() + queues.getSheddableCount();
   }
 
   private int getRunningCount() {

@@ -45,6 +45,11 @@ public record BufferedWrite(
     return new BufferedWrite(isOverwrite, value, sum, overwrittenAdd);
   }
 
+  /** Returns whether the key has no row after this write, whatever is stored. */
+  public boolean isDelete() {
+    return isOverwrite && value == null && add == null;
+  }
+
   /** Returns the size that counts toward the limit. An add may become the write of a counter. */
   public int getPayloadBytes() {
     if (value != null) {

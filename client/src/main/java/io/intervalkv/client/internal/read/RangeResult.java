@@ -5,6 +5,7 @@ import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ScannedRow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,27 +23,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pageRanges the part that each page covers
  * @param lastKey the last covered key, or null if the pages cover the whole range
+ * @param hasOmittedWriter see {@link Reply.ScanReply#hasOmittedWriter}
  */
 public record RangeResult(
     List<ScannedRow> rows,
     List<ScanRange> pageRanges,
     @Nullable Key lastKey,
     long validFrom,
-    long validThrough) {
+    long validThrough,
+    boolean hasOmittedWriter) {
 
   public ScanRange getCoveredPart(ScanRange range, boolean isReverse) {
     return lastKey == null ? range : range.getPartThrough(lastKey, isReverse);
   }
 
-  /** Merges a transaction's own writes into the rows, and applies the limit of {@code query}. */
-  public ScanPage createPage(ScanQuery query, Map<Key, BufferedWrite> writesByKey) {
+  /**
+   * Merges a transaction's own writes into the rows, and applies the limit of {@code query}.
+   *
+   * @param writesByKey in the order of {@code query}, and without the deletes
+   */
+  public ScanPage createPage(
+      ScanQuery query, Map<Key, BufferedWrite> writesByKey, Predicate<Key> isDeleted) {
     ScanRange coveredRange = getCoveredPart(query.range(), query.isReverse());
     Comparator<Key> order =
         query.isReverse() ? Comparator.reverseOrder() : Comparator.naturalOrder();
     ArrayDeque<Key> writtenKeys =
-        new ArrayDeque<>(
-            writesByKey.keySet().stream().filter(coveredRange::contains).sorted(order).toList());
+        new ArrayDeque<>(writesByKey.keySet().stream().filter(coveredRange::contains).toList());
     ArrayDeque<ScannedRow> storedRows = new ArrayDeque<>(rows);
+    storedRows.removeIf(row -> isDeleted.test(row.key()));
     List<VersionedValue> values = new ArrayList<>();
     while (values.size() < query.limit() && !(writtenKeys.isEmpty() && storedRows.isEmpty())) {
       Key writtenKey = writtenKeys.peek();
@@ -54,9 +63,7 @@ public record RangeResult(
       byte[] storedValue =
           row != null && row.key().equals(key) ? storedRows.remove().value() : null;
       byte[] value = Objects.requireNonNull(writesByKey.get(key)).computeValue(key, storedValue);
-      if (value != null) {
-        values.add(Values.decodeOwnWrite(key, value));
-      }
+      values.add(Values.decodeOwnWrite(key, value));
     }
     Key endKey =
         writtenKeys.isEmpty() && storedRows.isEmpty()

@@ -1,15 +1,10 @@
 package io.intervalkv.client.internal.session;
 
-import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Raises the session version to at least the version of every acknowledged commit, without relying
@@ -23,13 +18,8 @@ public final class FreshVersionQuery {
   /** Longer than a failover. */
   private static final long ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  public interface ResultHandler {
-    /** {@code failure} is null if all shards answered, and otherwise describes the first error. */
-    void handleResult(@Nullable String failure);
-  }
-
   private final Session session;
-  private Set<Caller> nextCallers = new LinkedHashSet<>();
+  private QueryCallers nextCallers = new QueryCallers();
   private boolean isRoundPending;
   private long nextRoundNanos;
 
@@ -38,8 +28,8 @@ public final class FreshVersionQuery {
   }
 
   /** Calls {@code handler} once, within half of the time until {@code deadlineNanos}. */
-  public void raiseSessionVersion(long deadlineNanos, ResultHandler handler) {
-    nextCallers.add(new Caller(nextCallers, session.getRemainingNanos(deadlineNanos) / 2, handler));
+  public void raiseSessionVersion(long deadlineNanos, QueryCallers.ResultHandler handler) {
+    nextCallers.addCaller(session, deadlineNanos, handler);
     scheduleRound();
   }
 
@@ -51,77 +41,36 @@ public final class FreshVersionQuery {
   }
 
   private void startRound() {
-    List<ShardInfo> shards = session.getRouter().getClusterMap().getDataShards();
-    long nowNanos = session.getNowNanos();
-    nextRoundNanos = nowNanos + shards.size() * INTERVAL_NANOS_PER_SHARD;
-    Round round = new Round(nextCallers, shards.size());
-    nextCallers = new LinkedHashSet<>();
-    shards.forEach(shard -> round.queryShard(shard.shardId(), nowNanos + ROUND_TIMEOUT_NANOS));
+    List<Integer> shardIds = session.listDataShardIds();
+    nextRoundNanos = session.getNowNanos() + shardIds.size() * INTERVAL_NANOS_PER_SHARD;
+    QueryCallers callers = nextCallers;
+    nextCallers = new QueryCallers();
+    RequestResult.collectResults(
+        shardIds, this::queryShard, results -> finishRound(callers, results));
   }
 
-  private final class Caller {
-    private final Set<Caller> roundCallers;
-    private final ResultHandler handler;
-    private final EventLoop.Timer timer;
-
-    Caller(Set<Caller> roundCallers, long timeoutNanos, ResultHandler handler) {
-      this.roundCallers = roundCallers;
-      this.handler = handler;
-      this.timer =
-          session.schedule(
-              timeoutNanos, () -> reportResult("not all shards answered in half of the timeout"));
-    }
-
-    void reportResult(@Nullable String failure) {
-      timer.cancel();
-      roundCallers.remove(this);
-      handler.handleResult(failure);
-    }
-  }
-
-  private final class Round {
-    private final Set<Caller> callers;
-    private int pendingShardCount;
-    private long maxVersion;
-    private @Nullable String failure;
-
-    Round(Set<Caller> callers, int shardCount) {
-      this.callers = callers;
-      this.pendingShardCount = shardCount;
-    }
-
-    void queryShard(int shardId, long deadlineNanos) {
-      if (session.getRouter().isShardUnavailable(shardId)) {
-        finishShard("shard " + shardId + " has no reachable leader");
-        return;
-      }
-      ReplyHandler handler =
-          ReplyHandler.of(
-              reply -> {
-                if (reply instanceof Reply.VersionReply versionReply) {
-                  maxVersion = Math.max(maxVersion, versionReply.version());
-                  finishShard(null);
-                } else {
-                  finishShard(Replies.describeRefusal("the version query", shardId, reply));
-                }
-              },
-              error -> finishShard("shard " + shardId + " did not answer: " + error));
+  private void queryShard(int shardId, ReplyHandler handler) {
+    if (session.getRouter().isShardUnavailable(shardId)) {
+      handler.handleTimeout("it has no reachable leader");
+    } else {
+      long deadlineNanos = session.getNowNanos() + ROUND_TIMEOUT_NANOS;
       session
           .getRouter()
           .sendRequest(shardId, new Request.GetFreshVersion(), deadlineNanos, handler);
     }
+  }
 
-    private void finishShard(@Nullable String shardFailure) {
-      if (failure == null) {
-        failure = shardFailure;
+  private void finishRound(QueryCallers callers, List<RequestResult<Integer>> results) {
+    String failure = null;
+    for (RequestResult<Integer> result : results) {
+      if (result.reply() instanceof Reply.VersionReply reply) {
+        session.versions.raiseVersion(reply.version());
+      } else if (failure == null) {
+        failure = "shard " + result.target() + " did not answer: " + result.describeFailure();
       }
-      if (--pendingShardCount > 0) {
-        return;
-      }
-      session.versions.raiseVersion(maxVersion);
-      isRoundPending = false;
-      scheduleRound();
-      List.copyOf(callers).forEach(caller -> caller.reportResult(failure));
     }
+    isRoundPending = false;
+    scheduleRound();
+    callers.reportResults(failure);
   }
 }

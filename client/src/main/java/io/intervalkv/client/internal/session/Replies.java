@@ -3,6 +3,7 @@ package io.intervalkv.client.internal.session;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.FeedExpiredException;
 import io.intervalkv.client.FeedNotFoundException;
+import io.intervalkv.client.PermissionDeniedException;
 import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.protocol.message.ErrorCode;
@@ -36,6 +37,9 @@ public final class Replies {
     String message = describeRefusal(action, shardId, reply);
     if (hasErrorCode(reply, ErrorCode.RESTORE_IN_PROGRESS)) {
       return new RestoreInProgressException(message);
+    }
+    if (hasErrorCode(reply, ErrorCode.PERMISSION_DENIED)) {
+      return new PermissionDeniedException(message);
     }
     if (hasErrorCode(reply, ErrorCode.FEED_NOT_FOUND)) {
       return new FeedNotFoundException(message);

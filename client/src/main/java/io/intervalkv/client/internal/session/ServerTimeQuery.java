@@ -1,11 +1,7 @@
 package io.intervalkv.client.internal.session;
 
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -17,7 +13,7 @@ public final class ServerTimeQuery {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Session session;
-  private final Map<Runnable, EventLoop.Timer> timersByCallback = new LinkedHashMap<>();
+  private final QueryCallers callers = new QueryCallers();
   private boolean isPending;
 
   ServerTimeQuery(Session session) {
@@ -33,10 +29,7 @@ public final class ServerTimeQuery {
       callback.run();
       return;
     }
-    timersByCallback.put(
-        callback,
-        session.schedule(
-            session.getRemainingNanos(deadlineNanos) / 2, () -> runCallback(callback)));
+    callers.addCaller(session, deadlineNanos, failure -> callback.run());
     if (!isPending) {
       isPending = true;
       boolean hadOutage = session.getRouter().wasShardUnavailable(shardId);
@@ -57,14 +50,6 @@ public final class ServerTimeQuery {
 
   private void finishQuery() {
     isPending = false;
-    List.copyOf(timersByCallback.keySet()).forEach(this::runCallback);
-  }
-
-  private void runCallback(Runnable callback) {
-    EventLoop.Timer timer = timersByCallback.remove(callback);
-    if (timer != null) {
-      timer.cancel();
-      callback.run();
-    }
+    callers.reportResults(/* failure= */ null);
   }
 }

@@ -9,13 +9,16 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.diagnostics.SlowLog;
 import io.intervalkv.transport.routing.ShardRouter;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +62,7 @@ public final class Session extends SessionLoop {
   /** Wraps a read, whose early completion rolls back the transaction of {@code gate}. */
   public <T extends @Nullable Object> CompletableFuture<T> wrapRead(
       CompletableFuture<T> source, @Nullable CommitGate gate) {
-    return ClientFuture.<T>createWatchedFuture(getFutureRuntime(), clusterId, gate, false)
+    return new ClientFuture<T>(getFutureRuntime(), clusterId, gate, false)
         .copyResult(source, value -> value);
   }
 
@@ -67,8 +70,14 @@ public final class Session extends SessionLoop {
   public <S extends @Nullable Object, T extends @Nullable Object>
       CompletableFuture<T> wrapCancellable(
           CompletableFuture<S> source, CommitGate gate, Function<S, T> getter) {
-    return ClientFuture.<T>createWatchedFuture(getFutureRuntime(), clusterId, gate, true)
+    return new ClientFuture<T>(getFutureRuntime(), clusterId, gate, true)
         .copyResult(source, getter);
+  }
+
+  /** Wraps a resource, which {@code closer} gets if the application has stopped waiting for it. */
+  public <T> CompletableFuture<T> wrapResource(CompletableFuture<T> source, Consumer<T> closer) {
+    return new ClientFuture<T>(getFutureRuntime(), clusterId, null, false)
+        .copyResource(source, closer);
   }
 
   /** Logs a step that began at {@code startNanos} and ends now, if it was slow. */
@@ -105,6 +114,10 @@ public final class Session extends SessionLoop {
 
   public ServerTimeQuery getServerTimeQuery() {
     return serverTimeQuery;
+  }
+
+  public List<Integer> listDataShardIds() {
+    return publishedMap.getDataShards().stream().map(ShardInfo::shardId).toList();
   }
 
   public int findShardId(int hashPosition) {

@@ -6,6 +6,7 @@ import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.internal.future.CommitGate;
 import io.intervalkv.client.internal.future.FutureRuntime;
 import io.intervalkv.client.internal.future.Futures;
+import io.intervalkv.client.internal.future.OpenCalls;
 import io.intervalkv.client.internal.limiter.StartQueue;
 import io.intervalkv.client.internal.limiter.TransactionLimiter;
 import io.intervalkv.protocol.cluster.AccessRole;
@@ -15,6 +16,7 @@ import io.intervalkv.transport.routing.ShardRouter;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,6 @@ abstract class SessionLoop {
   private final LoopAccess access;
   private final ShardRouter router;
   private final TransactionLimiter limiter;
-  private final OpenCalls openCalls = new OpenCalls();
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile @Nullable String mismatchMessage;
 
@@ -90,11 +91,16 @@ abstract class SessionLoop {
     }
   }
 
-  /** Returns the result of a call that needs no request, which must not complete at once either. */
-  public <T> CompletableFuture<T> submitValue(T value) {
+  /** Like {@link #submitOperation}, for an {@code operation} that completes the returned future. */
+  public <T> CompletableFuture<T> submitCall(Consumer<CompletableFuture<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    submitOperation(result, () -> result.complete(value));
+    submitOperation(result, () -> operation.accept(result));
     return result;
+  }
+
+  /** Like {@link #submitOperation}, for a task that nobody waits for. */
+  public void submitTask(Runnable task) {
+    submitOperation(new CompletableFuture<>(), task);
   }
 
   /**
@@ -138,9 +144,9 @@ abstract class SessionLoop {
   }
 
   /**
-   * Fails {@code result} if the session closes before it is complete. An exception of {@code
-   * operation} closes the session. While the session is open, this must be called on the loop, and
-   * not by the application's code.
+   * Fails {@code result} if the session is closed. An exception of {@code operation} closes the
+   * session. While the session is open, this must be called on the loop, and not by the
+   * application's code.
    */
   public void runOperation(CompletableFuture<?> result, Runnable operation) {
     if (isClosed()) {
@@ -148,7 +154,6 @@ abstract class SessionLoop {
       return;
     }
     try {
-      openCalls.addCall(result);
       operation.run();
     } catch (Throwable error) {
       closeAfterError(error);
@@ -177,9 +182,15 @@ abstract class SessionLoop {
     }
   }
 
-  /** Lets {@code result}, which is not a {@code ClientFuture}, fail while the loop is blocked. */
+  /** Lets {@code result} fail when the session closes, and while the loop is blocked. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot fail.
   public void watchCall(CompletableFuture<?> result, @Nullable CommitGate gate) {
-    getFutureRuntime().callListener().accept(result, gate);
+    OpenCalls.Call call = getFutureRuntime().addCall(result, gate);
+    result.handle(
+        (value, error) -> {
+          call.finishCall();
+          return null;
+        });
   }
 
   /** Starts a call that cannot lead to a commit, and waits for its internal result. */
@@ -263,8 +274,10 @@ abstract class SessionLoop {
         delays.iterator().next().runTask();
       }
     } finally {
-      openCalls.failCalls(internalError == null ? createClosedException() : internalError);
       limiter.startQueue.close();
+      getFutureRuntime()
+          .openCalls()
+          .close(internalError == null ? createClosedException() : internalError);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal.session;
 
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.TransactionOptions;
 import java.util.function.Consumer;
@@ -57,30 +58,42 @@ public final class SessionVersions {
 
   /**
    * Raises the session version, and runs {@code acknowledgement} after the delay for {@code
-   * resultVersion}. Calls {@code errorHandler} instead if the session closes during that delay.
+   * resultVersion}. Calls {@code errorHandler} instead if the session closes or {@code
+   * deadlineNanos} passes during that delay.
    */
   public void acknowledgeVersion(
-      long resultVersion, Runnable acknowledgement, Consumer<RuntimeException> errorHandler) {
+      long resultVersion,
+      long deadlineNanos,
+      Runnable acknowledgement,
+      Consumer<RuntimeException> errorHandler) {
     raiseVersion(resultVersion);
     long delayNanos = computeAcknowledgementDelayNanos(resultVersion);
     if (delayNanos == 0) {
       acknowledgement.run();
     } else {
-      scheduleAcknowledgement(delayNanos, acknowledgement, errorHandler);
+      scheduleAcknowledgement(delayNanos, deadlineNanos, acknowledgement, errorHandler);
     }
   }
 
   /**
-   * Like {@link Session#schedule}, but a close must not report a version early, and so fails the
-   * call.
+   * Like {@link Session#schedule}, but neither a close nor {@code deadlineNanos} may report a
+   * version early, so each fails the call.
    */
   public void scheduleAcknowledgement(
-      long delayNanos, Runnable acknowledgement, Consumer<RuntimeException> errorHandler) {
+      long delayNanos,
+      long deadlineNanos,
+      Runnable acknowledgement,
+      Consumer<RuntimeException> errorHandler) {
+    long remainingNanos = session.getRemainingNanos(deadlineNanos);
     session.schedule(
-        delayNanos,
+        Math.min(delayNanos, remainingNanos),
         () -> {
           if (session.isClosed()) {
             errorHandler.accept(session.createClosedException());
+          } else if (delayNanos > remainingNanos) {
+            errorHandler.accept(
+                new DatabaseUnavailableException(
+                    "the timeout expired before the cluster time passed the version of the result"));
           } else {
             acknowledgement.run();
           }

@@ -1,60 +1,46 @@
 package io.intervalkv.client.internal.snapshot;
 
 import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.client.internal.session.ClockLagRetry;
 import io.intervalkv.client.internal.session.Replies;
+import io.intervalkv.client.internal.session.RequestResult;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.Limits;
-import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
-/** Sends one pin request to several shards, and waits for all of them. Confined to the loop. */
+/** Creates, renews and removes a pin on all data shards. */
 public final class PinCall {
-  private final Session session;
-  private final Request.Pin request;
-  private final Consumer<PinCall> completionHandler;
-  private final List<Integer> confirmedShardIds = new ArrayList<>();
-  private final List<Integer> unconfirmedShardIds = new ArrayList<>();
-  private long deadlineNanos;
-  private int pendingCount;
-  private long maxVersion;
-  private @Nullable RuntimeException failure;
-
-  private PinCall(Session session, Request.Pin request, Consumer<PinCall> completionHandler) {
-    this.session = session;
-    this.request = request;
-    this.completionHandler = completionHandler;
-  }
+  private PinCall() {}
 
   /** Pins a fresh version on all shards. After a failure, it removes the pins again. */
   public static CompletableFuture<SnapshotToken> createPin(Session session, Duration duration) {
-    return createPin(session, duration, () -> session.getLoop().getRandom().nextLong());
+    return createPin(session, duration, () -> session.getRouter().createOwnedId());
   }
 
   /** Calls {@code pinIdSupplier} once, on the loop. */
   public static CompletableFuture<SnapshotToken> createPin(
       Session session, Duration duration, LongSupplier pinIdSupplier) {
     long durationMicros = convertDuration(duration);
-    CompletableFuture<SnapshotToken> result = new CompletableFuture<>();
-    session.submitOperation(
-        result,
-        () -> {
+    return session.submitCall(
+        result -> {
           long pinId = pinIdSupplier.getAsLong();
-          Request.Pin request =
+          long deadlineNanos = session.computeDeadlineNanos();
+          sendRequests(
+              session,
               new Request.Pin(
-                  pinId, session.versions.getVersion(), Request.Read.LATEST, durationMicros);
-          new PinCall(session, request, call -> call.finishCreation(result))
-              .sendRequests(listShardIds(session));
+                  pinId, session.versions.getVersion(), Request.Read.LATEST, durationMicros),
+              session.listDataShardIds(),
+              results -> finishCreation(session, pinId, deadlineNanos, results, result));
         });
-    return result;
   }
 
   static CompletableFuture<Void> renewPin(Session session, SnapshotToken token, Duration duration) {
@@ -68,88 +54,83 @@ public final class PinCall {
 
   @SuppressWarnings("NullAway") // A future of Void completes with null.
   private static CompletableFuture<Void> updatePin(Session session, Request.Pin request) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    Consumer<PinCall> completionHandler =
-        call -> {
-          if (call.failure == null) {
-            result.complete(null);
-          } else {
-            result.completeExceptionally(call.failure);
-          }
-        };
-    session.submitOperation(
-        result,
-        () -> new PinCall(session, request, completionHandler).sendRequests(listShardIds(session)));
-    return result;
+    return session.submitCall(
+        result ->
+            sendRequests(
+                session,
+                request,
+                session.listDataShardIds(),
+                results ->
+                    findFailure(session, results)
+                        .ifPresentOrElse(
+                            result::completeExceptionally, () -> result.complete(null))));
   }
 
-  private void finishCreation(CompletableFuture<SnapshotToken> result) {
-    RuntimeException creationFailure = failure;
-    if (creationFailure == null) {
+  private static void finishCreation(
+      Session session,
+      long pinId,
+      long deadlineNanos,
+      List<RequestResult<Integer>> results,
+      CompletableFuture<SnapshotToken> token) {
+    List<Integer> confirmedShardIds = new ArrayList<>();
+    List<Integer> unconfirmedShardIds = new ArrayList<>();
+    long maxVersion = 0;
+    for (RequestResult<Integer> result : results) {
+      if (result.reply() instanceof Reply.PinReply pin) {
+        maxVersion = Math.max(maxVersion, pin.version());
+        confirmedShardIds.add(result.target());
+      } else {
+        unconfirmedShardIds.add(result.target());
+      }
+    }
+    RuntimeException failure = findFailure(session, results).orElse(null);
+    if (failure == null) {
       // Only the highest reply covers every acknowledged commit. Each pin is at or below it.
+      SnapshotToken value = new SnapshotToken(session.getClusterId(), pinId, maxVersion);
       session.versions.acknowledgeVersion(
-          maxVersion,
-          () ->
-              result.complete(
-                  new SnapshotToken(session.getClusterId(), request.pinId(), maxVersion)),
-          result::completeExceptionally);
+          maxVersion, deadlineNanos, () -> token.complete(value), token::completeExceptionally);
       return;
     }
     // The removal continues after the call's deadline. At worst the pins expire.
-    session
-        .getLoop()
-        .schedule(
-            session.getRemainingNanos(deadlineNanos),
-            () -> result.completeExceptionally(creationFailure));
-    Request.Pin removal = createRemoval(request.pinId());
-    new PinCall(session, removal, call -> {}).sendRequests(unconfirmedShardIds);
-    new PinCall(session, removal, call -> result.completeExceptionally(creationFailure))
-        .sendRequests(confirmedShardIds);
+    session.schedule(
+        session.getRemainingNanos(deadlineNanos), () -> token.completeExceptionally(failure));
+    sendRequests(session, createRemoval(pinId), unconfirmedShardIds, ignored -> {});
+    sendRequests(
+        session,
+        createRemoval(pinId),
+        confirmedShardIds,
+        ignored -> token.completeExceptionally(failure));
   }
 
-  private void sendRequests(List<Integer> shardIds) {
-    if (shardIds.isEmpty() || session.isClosed()) {
-      failure = session.createClosedException();
-      completionHandler.accept(this);
-      return;
-    }
-    pendingCount = shardIds.size();
-    deadlineNanos = session.computeDeadlineNanos();
-    for (int shardId : shardIds) {
-      Replies.requestReply(
-          session,
-          "the pin request",
-          shardId,
-          request,
-          deadlineNanos,
-          Reply.PinReply.class,
-          pin -> {
-            maxVersion = Math.max(maxVersion, pin.version());
-            confirmedShardIds.add(shardId);
-            finishShard();
-          },
-          error -> {
-            unconfirmedShardIds.add(shardId);
-            failure = failure == null ? error : failure;
-            finishShard();
-          });
-    }
+  private static void sendRequests(
+      Session session,
+      Request.Pin request,
+      List<Integer> shardIds,
+      Consumer<List<RequestResult<Integer>>> resultHandler) {
+    long deadlineNanos = session.computeDeadlineNanos();
+    RequestResult.collectResults(
+        shardIds,
+        (shardId, handler) ->
+            ClockLagRetry.sendRequest(session, shardId, request, deadlineNanos, handler),
+        resultHandler);
   }
 
-  private void finishShard() {
-    if (--pendingCount == 0) {
-      completionHandler.accept(this);
-    }
+  private static Optional<RuntimeException> findFailure(
+      Session session, List<RequestResult<Integer>> results) {
+    return results.stream()
+        .filter(result -> !(result.reply() instanceof Reply.PinReply))
+        .findFirst()
+        .map(
+            result ->
+                result.reply() == null
+                    ? session.createTimeoutException(
+                        "the pin request", result.target(), result.lastError())
+                    : Replies.createRefusalException(
+                        "the pin request", result.target(), result.reply()));
   }
 
   private static Request.Pin createRemoval(long pinId) {
     return new Request.Pin(pinId, 0, Request.Read.LATEST, 0);
-  }
-
-  private static List<Integer> listShardIds(Session session) {
-    return session.getRouter().getClusterMap().getDataShards().stream()
-        .map(ShardInfo::shardId)
-        .toList();
   }
 
   private static long convertDuration(Duration duration) {

@@ -3,9 +3,9 @@ package io.intervalkv.client.internal.snapshot;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.EnumerationPage;
 import io.intervalkv.client.PinnedSnapshot;
-import io.intervalkv.client.ScanPage;
-import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.client.internal.future.CommitGate;
 import io.intervalkv.client.internal.future.Futures;
@@ -20,38 +20,15 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Implements the public methods of a pinned snapshot. */
-public final class PinnedSnapshotHandle implements PinnedSnapshot {
-  private final Session session;
+public final class PinnedSnapshotHandle extends SnapshotReader implements PinnedSnapshot {
   private final SnapshotToken token;
   private final AtomicBoolean ownsPin;
-  private final SnapshotReader reader;
 
   public PinnedSnapshotHandle(Session session, SnapshotToken token, boolean isCreator) {
+    super(session, token.version(), TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ);
     session.checkClusterId(token.clusterId(), "snapshot token");
-    this.session = session;
     this.token = token;
     this.ownsPin = new AtomicBoolean(isCreator);
-    this.reader = SnapshotReader.createAtVersion(session, token.version());
-  }
-
-  @Override
-  public List<VersionedValue> getAllVersioned(List<Key> keys) {
-    return reader.getAllVersioned(keys);
-  }
-
-  @Override
-  public CompletableFuture<List<VersionedValue>> getAllVersionedAsync(List<Key> keys) {
-    return reader.getAllVersionedAsync(keys);
-  }
-
-  @Override
-  public ScanPage scan(ScanQuery query) {
-    return reader.scan(query);
-  }
-
-  @Override
-  public CompletableFuture<ScanPage> scanAsync(ScanQuery query) {
-    return reader.scanAsync(query);
   }
 
   @Override
@@ -109,8 +86,8 @@ public final class PinnedSnapshotHandle implements PinnedSnapshot {
   public CompletableFuture<Void> visitRowsAsync(
       String namespace, int parallelism, Consumer<VersionedValue> visitor) {
     PageQueue pages = new PageQueue(this, createCursors(namespace), parallelism);
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    session.submitOperation(result, () -> visitNextPage(pages, visitor, result));
+    CompletableFuture<Void> result =
+        session.submitCall(future -> visitNextPage(pages, visitor, future));
     return session.wrapCancellable(
         result, new CommitGate(() -> result.cancel(false)), Function.identity());
   }
@@ -140,8 +117,7 @@ public final class PinnedSnapshotHandle implements PinnedSnapshot {
 
   @Override
   public void renew(Duration duration) {
-    session.checkBlockingAllowed();
-    Futures.awaitResult(renewAsync(duration));
+    session.awaitCall(() -> PinCall.renewPin(session, token, duration));
   }
 
   @Override
@@ -151,8 +127,7 @@ public final class PinnedSnapshotHandle implements PinnedSnapshot {
 
   @Override
   public void release() {
-    session.checkBlockingAllowed();
-    Futures.awaitResult(releaseAsync());
+    session.awaitCall(() -> PinCall.removePin(session, token));
   }
 
   @Override

@@ -132,7 +132,8 @@ final class SnapshotCall extends ReadScope {
             query.isReverse(),
             atVersion,
             query.limit(),
-            /* isSizeLimited= */ true)
+            /* isSizeLimited= */ true,
+            key -> false)
         .startRead(null, resultHandler);
   }
 

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Reads and scans at one version, and keeps no state per key. Public methods may be called on any
  * thread. The version is given, or the first call that returns data selects it.
  */
-public final class SnapshotReader implements SnapshotTransaction {
-  private final Session session;
+public sealed class SnapshotReader implements SnapshotTransaction permits PinnedSnapshotHandle {
+  final Session session;
   private final long timeoutNanos;
   private final long tokenVersion;
 
@@ -58,7 +58,7 @@ public final class SnapshotReader implements SnapshotTransaction {
   /** {@link Request.Read#LATEST} until it is selected. Written on the loop. */
   private volatile long version;
 
-  private SnapshotReader(
+  SnapshotReader(
       Session session, long version, TransactionOptions options, SnapshotFreshness freshness) {
     this.session = session;
     this.options = options;
@@ -68,12 +68,6 @@ public final class SnapshotReader implements SnapshotTransaction {
     this.tokenVersion = session.versions.adoptToken(options);
     this.inheritedVersion = session.versions.getTokenVersion();
     this.timeoutNanos = session.getTimeoutNanos(options);
-  }
-
-  /** Returns a reader at the positive {@code version}. */
-  static SnapshotReader createAtVersion(Session session, long version) {
-    return new SnapshotReader(
-        session, version, TransactionOptions.DEFAULT, SnapshotFreshness.FIRST_READ);
   }
 
   /** Returns a reader whose first call selects a fresh version. */
@@ -102,7 +96,7 @@ public final class SnapshotReader implements SnapshotTransaction {
 
   private CompletableFuture<List<VersionedValue>> submitRead(List<Key> keys) {
     if (keys.isEmpty()) {
-      return session.submitValue(List.of());
+      return session.submitCall(result -> result.complete(List.of()));
     }
     List<Key> copiedKeys = List.copyOf(keys);
     return submitCall(
@@ -130,7 +124,8 @@ public final class SnapshotReader implements SnapshotTransaction {
 
   private CompletableFuture<ScanPage> submitScan(ScanQuery query) {
     if (query.range().isEmpty()) {
-      return session.submitValue(new ScanPage(List.of(), Optional.empty()));
+      return session.submitCall(
+          result -> result.complete(new ScanPage(List.of(), Optional.empty())));
     }
     return submitCall(
         List.of(query.range().partition()),
@@ -146,7 +141,7 @@ public final class SnapshotReader implements SnapshotTransaction {
                     selectVersion(range.validThrough());
                   }
                   if (checkUnchanged(call, range.validFrom())) {
-                    resultHandler.accept(range.createPage(query, Map.of()));
+                    resultHandler.accept(range.createPage(query, Map.of(), key -> false));
                   }
                 }));
   }
@@ -239,7 +234,10 @@ public final class SnapshotReader implements SnapshotTransaction {
     Consumer<T> resultHandler =
         value ->
             session.versions.acknowledgeVersion(
-                version, () -> result.complete(value), result::completeExceptionally);
+                version,
+                deadlineNanos,
+                () -> result.complete(value),
+                result::completeExceptionally);
     LongConsumer start =
         startVersion ->
             new SnapshotCall(

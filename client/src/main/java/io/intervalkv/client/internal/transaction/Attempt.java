@@ -20,6 +20,7 @@ import io.intervalkv.client.internal.commit.IdPreparation;
 import io.intervalkv.client.internal.future.CallGroup;
 import io.intervalkv.client.internal.future.CommitGate;
 import io.intervalkv.client.internal.limiter.StartQueue;
+import io.intervalkv.client.internal.read.Values;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.client.tooling.TracedTransaction;
 import io.intervalkv.protocol.CounterAdd;
@@ -28,6 +29,8 @@ import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.transport.diagnostics.Stage;
 import io.intervalkv.transport.diagnostics.TransactionTrace;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,7 +55,8 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
       Session session, AttemptContext context, int attemptNumber, @Nullable CommitGate runnerGate) {
     super(session, context, attemptNumber, runnerGate);
     this.attemptStart =
-        context.hasRunner() || (session.isLoopThread() && !session.getLimiter().window.isBounded())
+        context.hasRunner()
+                || (session.isLoopThread() && !session.getLimiter().window.isSaturated())
             ? null
             : new AttemptStart(session);
   }
@@ -105,7 +109,8 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
   private CompletableFuture<ScanPage> submitScan(ScanQuery query) {
     ScanCall call = accesses.createScan(query);
     if (query.range().isEmpty()) {
-      return session.submitValue(new ScanPage(List.of(), Optional.empty()));
+      return session.submitCall(
+          result -> result.complete(new ScanPage(List.of(), Optional.empty())));
     }
     long deadlineNanos = context.getDeadlineNanos();
     startCall(call, deadlineNanos, () -> reader.startScan(call, deadlineNanos));
@@ -182,13 +187,31 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
     putReserved(key, value);
   }
 
-  /** Like {@link #put}, but also in the reserved namespaces. */
+  @Override
+  public void put(Key key, byte[] value, Duration ttl) {
+    checkWritable(key);
+    checkValue(value);
+    accesses.addOverwrite(key, Values.encodeWithTtl(value, ttl));
+  }
+
+  @Override
+  public void putUntil(Key key, byte[] value, Instant expiryTime) {
+    checkWritable(key);
+    checkValue(value);
+    accesses.addOverwrite(key, Values.encodeWithExpiryTime(value, expiryTime));
+  }
+
+  /** Like {@link #put(Key, byte[])}, but also in the reserved namespaces. */
   void putReserved(Key key, byte[] value) {
+    checkValue(value);
+    accesses.addOverwrite(key, TaggedValues.encodeByteString(value));
+  }
+
+  private static void checkValue(byte[] value) {
     Limits.checkLimit(
         "value size in bytes",
         Objects.requireNonNull(value, "value").length,
         Limits.MAX_VALUE_BYTES);
-    accesses.addOverwrite(key, TaggedValues.encodeByteString(value));
   }
 
   @Override
@@ -250,10 +273,8 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
   }
 
   private CompletableFuture<TransactionId> submitIdPreparation() {
-    CompletableFuture<TransactionId> result = new CompletableFuture<>();
-    session.submitOperation(
-        result,
-        () -> {
+    return session.submitCall(
+        result -> {
           if (!areCallsCancelled()) {
             IdPreparation.prepareId(
                 session,
@@ -264,7 +285,6 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
             result.complete(getOrCreateId());
           }
         });
-    return result;
   }
 
   @Override

@@ -151,7 +151,7 @@ public final class IdempotentCall<T extends @Nullable Object> {
     }
     if (fenceVersion > firstFenceVersion) {
       services.knownFences.addFence(rowKey, fenceVersion);
-      services.minPreferredVersionQuery.sendIfDue(rowKey);
+      services.renewMinPreferredVersion(rowKey);
       throw markFenced(
           attempt,
           "a call with the same idempotency key has failed, possibly after this call began");

@@ -2,11 +2,11 @@ package io.intervalkv.client.internal.transaction;
 
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
-import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.KeyOverloadedException;
 import io.intervalkv.client.OutcomeUnknownException;
+import io.intervalkv.client.PermissionDeniedException;
 import io.intervalkv.client.RestoreInProgressException;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
@@ -299,7 +299,7 @@ public final class TransactionRunner<T extends @Nullable Object> {
       case RESTORE_IN_PROGRESS ->
           result.completeExceptionally(new RestoreInProgressException(aborted));
       case PERMISSION_DENIED ->
-          result.completeExceptionally(new DatabaseException(aborted.detail()));
+          result.completeExceptionally(new PermissionDeniedException(aborted.detail()));
       case KEY_OVERLOADED -> result.completeExceptionally(new KeyOverloadedException(aborted));
       case STALE_READ, WRITE_CONFLICT, DISJOINT_INTERVALS, COUNTER_CHECK_FAILED -> {
         context.recordConflict(aborted, attempt.accesses.findExclusiveKeys());

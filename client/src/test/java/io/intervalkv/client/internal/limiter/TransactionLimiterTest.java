@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionLimiterTest {
   private static final int MAX_CALL_COUNT = 50_000;
@@ -21,6 +22,7 @@ class TransactionLimiterTest {
       new TransactionLimiter(loop, 2048L * MAX_CALL_COUNT, task -> false);
   private final ArrayDeque<CompletableFuture<Boolean>> openCalls = new ArrayDeque<>();
   private final List<Integer> startedIndexes = new ArrayList<>();
+  private int refusedCount;
 
   @Test
   void refusesCallsOnlyWhileItsMemoryIsInUse() {
@@ -53,6 +55,84 @@ class TransactionLimiterTest {
     assertThat(limiter.shedding.isShedding()).isFalse();
   }
 
+  /** The saturated loop takes 2 s to start 30,000 calls, which all stay open. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "400, false", "1500, true", "2000, true"})
+  void shedsOnlyIfTheCallsContinue(int callSpanMillis, boolean isSheddingExpected) {
+    boolean hasShed = false;
+    for (int millis = 1; millis <= 2000; millis++) {
+      addCalls(millis <= callSpanMillis ? 30_000 / callSpanMillis : 0);
+      loop.advanceClocks(Duration.ofMillis(1));
+      hasShed |= reportWait(millis, /* isLocal= */ true);
+    }
+
+    assertThat(hasShed).isEqualTo(isSheddingExpected);
+  }
+
+  /** A loop that defers most calls keeps up with them, so the calls really arrive at this rate. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void shedsWithinHalfASecondUnlessItsOwnLoopIsSaturated(
+      boolean isSaturated, boolean isSheddingExpected) {
+    for (int millis = 1; millis <= 500; millis++) {
+      addCalls(100);
+      loop.advanceClocks(Duration.ofMillis(1));
+      reportWait(millis, isSaturated);
+    }
+
+    assertThat(limiter.shedding.isShedding()).isEqualTo(isSheddingExpected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"25, true", "1, false"})
+  void shedsBacklogThatGrowsInLargeStepsBetweenPauses(int stepCount, boolean isSheddingExpected) {
+    for (int period = 0; period <= 10; period++) {
+      addCalls(period % 2 == 0 ? stepCount : 0);
+      reportWait(250L * period, /* isLocal= */ false);
+      loop.advanceClocks(Duration.ofMillis(250));
+    }
+
+    assertThat(limiter.shedding.isShedding()).isEqualTo(isSheddingExpected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "300, true"})
+  void shedsAfterExpiriesOnlyIfItGrewInSteps(int intervalMillis, boolean isSheddingExpected) {
+    for (int step = 0; step < 4; step++) {
+      for (int index = 0; index < 2000; index++) {
+        acceptAndQueueCall(Duration.ofSeconds(2));
+      }
+      loop.advanceClocks(Duration.ofMillis(intervalMillis + 1));
+      loop.runTask();
+    }
+    loop.advanceClocks(Duration.ofMillis(1500 - 4 * (intervalMillis + 1)));
+    loop.runTask();
+
+    // Only the first step has expired, and four slices have started 512 of its calls. Shedding
+    // also refuses the two later steps that have waited for three eighths of their timeout.
+    assertThat(refusedCount).isEqualTo((isSheddingExpected ? 6000 : 2000) - 512);
+  }
+
+  /** The count of open calls is constant in both cases. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shedsIfEndedCallsExpireInsteadOfFinishing(boolean isExpiring) {
+    addCalls(1000);
+    for (int step = 0; step < 20; step++) {
+      loop.advanceClocks(Duration.ofMillis(100));
+      for (int index = 0; index < 100; index++) {
+        endCalls(1);
+        addCalls(1);
+        if (isExpiring) {
+          limiter.shedding.recordExpiry();
+        }
+      }
+      reportWait(1000, /* isLocal= */ true);
+    }
+
+    assertThat(limiter.shedding.isShedding()).isEqualTo(isExpiring);
+  }
+
   @Test
   void shedsNoRisingBacklogWhoseWaitsAreShort() {
     for (int step = 0; step < 40; step++) {
@@ -78,6 +158,26 @@ class TransactionLimiterTest {
   }
 
   @Test
+  void refusesAWaitingThreadOnlyAtItsDeadline() {
+    for (int step = 0; step < 8; step++) {
+      for (int index = 0; index < 500 && !limiter.shedding.isShedding(); index++) {
+        addCalls(1);
+        limiter.startQueue.addBlockingCall(
+            new StartQueue.Call(() -> {}, refusal -> refusedCount++),
+            loop.getMonotonicNanos() + TIMEOUT_NANOS);
+      }
+      loop.advanceClocks(Duration.ofMillis(300));
+      loop.runTask();
+    }
+    assertThat(limiter.shedding.isShedding()).isTrue();
+    assertThat(refusedCount).isZero();
+
+    loop.advanceClocks(Duration.ofSeconds(7));
+    loop.runTask();
+    assertThat(refusedCount).isPositive();
+  }
+
+  @Test
   void refusesNoSingleCallAfterAPause() {
     queueCall(0, Duration.ZERO);
     loop.advanceClocks(Duration.ofSeconds(9));
@@ -94,6 +194,26 @@ class TransactionLimiterTest {
     loop.runTask();
 
     assertThat(startedIndexes).containsExactly(0, 1, 2, 3);
+  }
+
+  /** Returns whether the limiter refuses a call that has waited for {@code waitMillis}. */
+  private boolean reportWait(long waitMillis, boolean isLocal) {
+    long waitNanos = Duration.ofMillis(waitMillis).toNanos();
+    return limiter.shedding.shouldRefuse(TIMEOUT_NANOS, waitNanos, isLocal, /* isExcess= */ true);
+  }
+
+  /** The call stays open unless the queue refuses it. */
+  private void acceptAndQueueCall(Duration timeout) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    assertThat(limiter.tryAcceptCall(result, /* memory= */ null)).isNull();
+    limiter.startQueue.addCall(
+        new StartQueue.Call(
+            () -> {},
+            refusal -> {
+              refusedCount++;
+              result.completeExceptionally(refusal);
+            }),
+        loop.getMonotonicNanos() + timeout.toNanos());
   }
 
   private void queueCall(int index, Duration startDuration) {

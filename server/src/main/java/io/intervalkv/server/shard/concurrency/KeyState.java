@@ -24,6 +24,7 @@ public final class KeyState extends CachedRow {
   private int pinCount;
 
   private CommandLog.@Nullable Batch installingBatch;
+  private boolean isInstalledRowExpiring;
   private @Nullable KeyHolder writer;
 
   /** What {@link #writer} installs if it commits; null for a delete. */
@@ -61,8 +62,17 @@ public final class KeyState extends CachedRow {
     return true;
   }
 
-  void setInstallingBatch(CommandLog.Batch batch) {
+  void setInstallingBatch(CommandLog.Batch batch, boolean isRowExpiring) {
     installingBatch = batch;
+    isInstalledRowExpiring = isRowExpiring;
+  }
+
+  /**
+   * Returns whether the entry with the expiry time of the latest row has not committed. If it is
+   * lost, the next leader logs a later time.
+   */
+  public boolean isExpiryProvisional() {
+    return isInstalledRowExpiring && installingBatch != null && !installingBatch.isApplied();
   }
 
   /** Loads each cache line of this object into the CPU cache. */

@@ -239,7 +239,7 @@ public final class KeyTable {
     boolean isLarge = valueLength > Math.max(maxCachedValueBytes, TaggedValues.COUNTER_BYTES);
     cache.storeSuccessor(
         cacheOwnerId, state, new StoredRow(version, valueLength, isLarge ? null : value));
-    state.setInstallingBatch(batch);
+    state.setInstallingBatch(batch, TaggedValues.isExpiring(value));
     state.addPin();
     UnwrittenRows rows = unwrittenRows.peekLast();
     if (rows == null || !rows.batch().equals(batch)) {

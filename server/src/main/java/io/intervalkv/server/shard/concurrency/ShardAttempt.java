@@ -34,6 +34,7 @@ public final class ShardAttempt extends KeyHolder {
   private Status status = Status.VALIDATING;
   private long connectionId;
   private boolean isResolving;
+  private boolean isCollectionScheduled;
   private long nextPartialRoundNanos = Long.MIN_VALUE;
   private @Nullable Accept accept;
   private KeyState[] heldStates = NO_STATES;
@@ -215,6 +216,13 @@ public final class ShardAttempt extends KeyHolder {
 
   public void setNextPartialRoundNanos(long nanos) {
     nextPartialRoundNanos = nanos;
+  }
+
+  /** Returns true to the first caller, which may ask the other participants for their votes. */
+  public boolean tryScheduleCollection() {
+    boolean isFirst = !isCollectionScheduled;
+    isCollectionScheduled = true;
+    return isFirst;
   }
 
   public boolean isResolving() {

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState.Aborted;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.ScanAccess;
@@ -202,6 +203,9 @@ public final class Validator {
     private final long intentOwnerId;
     private final long startMicros;
 
+    /** Whether this is a first attempt with claims, whose retry will queue for its written keys. */
+    private final boolean hasCheapRetry;
+
     /**
      * After the timeout, a read goes below the undecided writers, and anything else is rejected.
      */
@@ -221,6 +225,8 @@ public final class Validator {
       this.candidate = validation;
       this.intentOwnerId = validation.getRequest().intentOwnerId();
       this.startMicros = validation.getRequest().startMicros();
+      this.hasCheapRetry =
+          validation.getRequest().attemptNumber() == 1 && intentOwnerId != IntentClaim.NO_OWNER;
       this.isTimedOut = isTimedOut;
     }
 
@@ -305,6 +311,10 @@ public final class Validator {
       requireAbove(Math.max(state.getWriteVersion(), state.getMaxReaderVersion(intentOwnerId)));
       requireAbove(Math.max(ranges.getReadVersion(state.getKey()), bounds.getShardReadVersion()));
       KeyHolder holder = state.findConflictingHolder(mode);
+      if (access.isRead() && state.getWriter() != null && hasCheapRetry) {
+        // The writer will almost certainly commit, and the retry overlaps its decision.
+        recordRejection(AbortReason.WRITE_CONFLICT, state.getKey());
+      }
       waitIfContended(state, mode, holder);
       IntentLease lease = state.getIntentLease();
       if (lease != null && lease.precedes(intentOwnerId, startMicros, eventLoop)) {

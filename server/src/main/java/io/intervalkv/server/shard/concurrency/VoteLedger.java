@@ -183,9 +183,25 @@ public final class VoteLedger {
     if (decision instanceof Committed && !attempt.getVote().contains(version)) {
       throw new InvariantViolationError(decision + " is outside the vote of " + attempt);
     }
-    CommandLog.Batch batch =
-        log.appendCommand(new ShardCommand.Finish(attempt.getId(), version, isFromResolver));
-    finishAttempt(attempt, decision, batch);
+    ShardCommand.Finish finish = new ShardCommand.Finish(attempt.getId(), version, isFromResolver);
+    if (decision instanceof Committed && hasExpiringWrite(attempt)) {
+      long commitMicros = Math.max(version, loopContext.getClusterMicros());
+      CommandLog.Batch batch =
+          log.appendCommand(new ShardCommand.FinishExpiring(finish, commitMicros));
+      finishAttempt(attempt, decision, commitMicros, batch);
+    } else {
+      finishAttempt(attempt, decision, /* commitMicros= */ 0, log.appendCommand(finish));
+    }
+  }
+
+  private static boolean hasExpiringWrite(ShardAttempt attempt) {
+    KeyState[] heldStates = attempt.getHeldStates();
+    for (int index = 0; index < attempt.getWriteCount(); index++) {
+      if (TaggedValues.isExpiring(heldStates[index].getWrittenValue())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -202,18 +218,20 @@ public final class VoteLedger {
     batch.runAfterApplied(
         () -> {
           // The attempt table expects the batches of decisions in log order.
-          finishAttempt(attempt, Aborted.UNSPECIFIED, log.getLastBatch());
+          finishAttempt(attempt, Aborted.UNSPECIFIED, /* commitMicros= */ 0, log.getLastBatch());
           callback.run();
         });
   }
 
-  private void finishAttempt(ShardAttempt attempt, Decision decision, CommandLog.Batch batch) {
+  /** A TTL counts from {@code commitMicros}. */
+  private void finishAttempt(
+      ShardAttempt attempt, Decision decision, long commitMicros, CommandLog.Batch batch) {
     KeyState[] heldStates = attempt.getHeldStates();
     List<PendingAdd> adds = attempt.getAdds();
     List<ScanRange> heldRanges = attempt.getHeldRanges();
     attempts.markDecided(attempt, decision, batch);
     if (decision instanceof Committed(long version)) {
-      installEffects(heldStates, attempt.getWriteCount(), adds, version, batch);
+      installEffects(heldStates, attempt.getWriteCount(), adds, version, commitMicros, batch);
       for (int index = 0; index < heldRanges.size(); index++) {
         ranges.raiseReadVersion(heldRanges.get(index), version);
       }
@@ -301,12 +319,14 @@ public final class VoteLedger {
       int writeCount,
       List<PendingAdd> adds,
       long version,
+      long commitMicros,
       CommandLog.Batch batch) {
     bounds.raiseMaxVersion(version);
     for (int index = 0; index < heldStates.length; index++) {
       KeyState state = heldStates[index];
       if (index < writeCount) {
-        installRow(state, version, state.getWrittenValue(), batch);
+        installRow(
+            state, version, TaggedValues.resolveTtl(state.getWrittenValue(), commitMicros), batch);
       } else if (index < writeCount + adds.size()) {
         commitAdd(state, version, adds.get(index - writeCount));
       } else {

@@ -56,6 +56,10 @@ final class CommitService {
     attempts.findAttempt(id, new ResolveHandler(id, responder));
   }
 
+  void handleVoteQuery(AttemptId id, Responder responder) {
+    attempts.findAttempt(id, new VoteQueryHandler(responder));
+  }
+
   void handleOutcomeQuery(AttemptId id, Responder responder) {
     attempts.findAttempt(id, new OutcomeHandler(id, responder));
   }
@@ -72,7 +76,15 @@ final class CommitService {
             || bounds.isFutureVersion(committed.version()))) {
       loopContext.countEvent("refused_decisions");
     } else if (attempt.isVoted()) {
-      decisions.logDecision(attempt, request.decision(), request.isFromResolver());
+      if (!request.isFromResolver()) {
+        recovery.recordClientDecision(attempt);
+      }
+      decisions.logDecision(
+          attempt,
+          request.decision(),
+          request.isFromResolver()
+              ? DecisionRecorder.Source.RESOLVER
+              : DecisionRecorder.Source.CLIENT);
     } else {
       prepares.abortValidation(attempt, (Aborted) request.decision(), request.isFromResolver());
     }
@@ -92,11 +104,7 @@ final class CommitService {
     public void handleFound(ShardAttempt attempt) {
       loopContext.countEvent("duplicate_prepares");
       attempt.setConnectionId(responder.getConnectionId());
-      if (attempt.isValidating()) {
-        prepares.addResponder(attempt, responder);
-      } else {
-        prepares.sendState(attempt, responder);
-      }
+      prepares.sendStateAfterValidation(attempt, responder);
     }
 
     @Override
@@ -105,6 +113,30 @@ final class CommitService {
           attempts.addAttempt(request.id(), request.startMicros(), request.tag());
       attempt.setConnectionId(responder.getConnectionId());
       prepares.startValidation(attempt, request, responder);
+    }
+
+    @Override
+    public void handleForgotten() {
+      responder.sendReply(FORGOTTEN);
+    }
+  }
+
+  /** Reports the vote or decision, and leaves an unknown id free to get a vote. */
+  private final class VoteQueryHandler implements AttemptTable.LookupHandler {
+    private final Responder responder;
+
+    VoteQueryHandler(Responder responder) {
+      this.responder = responder;
+    }
+
+    @Override
+    public void handleFound(ShardAttempt attempt) {
+      prepares.sendStateAfterValidation(attempt, responder);
+    }
+
+    @Override
+    public void handleMissing() {
+      handleForgotten();
     }
 
     @Override

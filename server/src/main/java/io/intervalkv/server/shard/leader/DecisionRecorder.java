@@ -14,6 +14,14 @@ import io.intervalkv.server.time.TimeReading;
  * it.
  */
 final class DecisionRecorder {
+  /** Who has derived a decision from the votes. */
+  enum Source {
+    CLIENT,
+    /** The {@link VoteCollector}. The client usually derives it too. */
+    COLLECTOR,
+    RESOLVER
+  }
+
   private final LoopContext loopContext;
   private final VoteLedger ledger;
   private final EffectiveRoundTrip roundTrip;
@@ -50,17 +58,21 @@ final class DecisionRecorder {
     return !attempt.isWithdrawn();
   }
 
+  long getVoteAgeMicros(ShardAttempt attempt) {
+    return diagnostics.getVoteAgeMicros(attempt);
+  }
+
   /** Has no effect on a withdrawn attempt, whose abort is already in the log. */
-  void logDecision(ShardAttempt attempt, Decision decision, boolean isFromResolver) {
+  void logDecision(ShardAttempt attempt, Decision decision, Source source) {
     if (attempt.isWithdrawn()) {
       return;
     }
     long voteAgeMicros = diagnostics.getVoteAgeMicros(attempt);
-    if (!isFromResolver) {
+    if (source == Source.CLIENT) {
       roundTrip.recordUndecidedMicros(voteAgeMicros);
     }
     diagnostics.recordDecision(attempt, decision instanceof Committed, voteAgeMicros);
-    ledger.logDecision(attempt, decision, isFromResolver);
+    ledger.logDecision(attempt, decision, source == Source.RESOLVER);
     attempt.notifyWaiters(decision);
   }
 }

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.CrcSuffix;
 import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.message.ChangedRow;
@@ -33,8 +34,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedService {
   private static final int ADVANCES_PER_MAINTENANCE_INTERVAL = 4;
-  private static final int MAX_PAGE_RECORD_COUNT = 512;
+  private static final int MAX_PAGE_RECORD_COUNT = 64;
   private static final int MAX_PAGE_BYTES = 512 << 10;
+  private static final long STALL_MICROS = TimeUnit.SECONDS.toMicros(5);
+  private static final String LOST_COMMITS_CAUSE =
+      "the shard has lost commits that precede the cursor";
 
   private final LoopContext loopContext;
   private final ScopedEventLoop term;
@@ -87,6 +91,10 @@ final class FeedService {
     }
     // A writer that must commit before this version, below an overwrite of its read, aborts.
     long version = Math.max(0, loopContext.getPastClusterMicros() - lagMicros);
+    if (feeds.listFeeds().stream()
+        .anyMatch(feed -> feed.watermark() > 0 && version - feed.watermark() > STALL_MICROS)) {
+      loopContext.countEvent("feed_watermark_stalls");
+    }
     bounds.raiseShardReadVersion(version);
     bounds.logBarrier(version);
     log.appendCommand(
@@ -107,8 +115,9 @@ final class FeedService {
     }
     switch (request) {
       case Request.UpdateFeed update -> updateFeed(update, responder);
+      case Request.ListFeeds _ -> runAfterBarrier(() -> listFeeds(responder));
       case Request.OpenFeed open -> runAfterBarrier(() -> openFeed(open, responder));
-      case Request.ReadFeed read -> responder.reservePage(() -> readFeed(read, responder));
+      case Request.ReadFeed read -> finishRecordAndRead(read, responder);
     }
   }
 
@@ -126,7 +135,7 @@ final class FeedService {
               .formatted(request.retentionMicros(), FeedLimits.MAX_RETENTION_MICROS));
     } else if (request.retentionMicros() > 0
         && feeds.findFeed(request.namespace()) == null
-        && feeds.countFeeds() >= FeedLimits.MAX_FEED_COUNT) {
+        && feeds.listFeeds().size() >= FeedLimits.MAX_FEED_COUNT) {
       refuseRequest(
           responder, "the shard has the maximum of " + FeedLimits.MAX_FEED_COUNT + " feeds");
     } else if (nonces.admitRequest(subjectId, request, responder)) {
@@ -143,6 +152,11 @@ final class FeedService {
     }
   }
 
+  private void listFeeds(Responder responder) {
+    responder.sendReply(
+        new Reply.FeedList(feeds.listFeeds().stream().map(FeedState::createSummary).toList()));
+  }
+
   private void openFeed(Request.OpenFeed request, Responder responder) {
     FeedState feed = feeds.findFeed(request.namespace());
     if (feed == null) {
@@ -150,7 +164,22 @@ final class FeedService {
       return;
     }
     FeedHistory.Checkpoint start = feed.history().findStart(request.afterVersion());
-    responder.sendReply(new Reply.FeedStart(feed.feedId(), start.sequence(), start.maxVersion()));
+    responder.sendReply(
+        new Reply.FeedStart(feed.feedId(), start.sequence(), start.checksum(), start.maxVersion()));
+  }
+
+  /** A consumer whose page cannot reach the open record leaves it open. */
+  private void finishRecordAndRead(Request.ReadFeed request, Responder responder) {
+    Runnable read = () -> responder.reservePage(() -> readFeed(request, responder));
+    FeedState feed = feeds.findFeed(request.namespace());
+    if (feed != null
+        && feed.nextSequence() - request.sequence() <= MAX_PAGE_RECORD_COUNT
+        && feeds.hasOpenChanges(request.namespace())) {
+      log.appendCommand(new ShardCommand.FinishFeedRecord(request.namespace()))
+          .runAfterWritten(read);
+    } else {
+      read.run();
+    }
   }
 
   private void readFeed(Request.ReadFeed request, Responder responder) {
@@ -166,7 +195,7 @@ final class FeedService {
           if (failure == null) {
             readFeed(request, responder);
           } else {
-            responder.sendReply(failure);
+            sendReadReply(failure, responder);
           }
         });
   }
@@ -179,8 +208,9 @@ final class FeedService {
     if (feed.feedId() != request.feedId()) {
       return createExpired(request, "it was deleted and created again");
     }
-    if (request.sequence() > feed.nextSequence()) {
-      return createExpired(request, "it ends before the cursor, at " + feed.nextSequence());
+    if (request.sequence() > feed.nextSequence()
+        || (request.sequence() == feed.nextSequence() && request.checksum() != feed.checksum())) {
+      return createExpired(request, LOST_COMMITS_CAUSE);
     }
     return request.sequence() >= feed.history().getFirstSequence()
         ? null
@@ -201,7 +231,7 @@ final class FeedService {
             .mapToObj(sequence -> new RowQuery(feeds.createKey(feed, sequence), Long.MAX_VALUE))
             .toList();
     if (queries.isEmpty()) {
-      responder.sendReply(createPage(request, feed, List.of()));
+      sendReadReply(createPage(request, feed, List.of()), responder);
       return;
     }
     int maxBytes =
@@ -216,33 +246,46 @@ final class FeedService {
           StoredRow firstRow = rows.getFirst();
           if (firstRow.isAbsent()) {
             // The retention has passed the record since the position was checked.
-            responder.sendReply(createExpired(request, "it has dropped the next record"));
+            sendReadReply(createExpired(request, "it has dropped the next record"), responder);
           } else if (firstRow.value() == null) {
             responder.reserveValueBytes(
                 firstRow.valueLength(), () -> readRecords(request, feed, 1, responder));
           } else {
-            responder.sendReply(createPage(request, feed, rows));
+            sendReadReply(createPage(request, feed, rows), responder);
           }
         });
   }
 
+  private void sendReadReply(Reply reply, Responder responder) {
+    loopContext.countEvent(reply instanceof Reply.FeedPage ? "feed_pages" : "feed_cursors_refused");
+    responder.sendReply(reply);
+  }
+
   /** Returns the records of {@code rows} up to the first one whose value was not loaded. */
-  private static Reply.FeedPage createPage(
-      Request.ReadFeed request, FeedState feed, List<StoredRow> rows) {
+  private static Reply createPage(Request.ReadFeed request, FeedState feed, List<StoredRow> rows) {
     List<ChangedRow> changes = new ArrayList<>();
     long sequence = request.sequence();
+    int checksum = request.checksum();
     long watermark = 0;
     for (StoredRow row : rows) {
       if (row.value() == null) {
         break;
       }
       FeedRecord record = FeedRecord.decodeRow(row.value());
+      if (record.previousChecksum() != checksum) {
+        return createExpired(request, LOST_COMMITS_CAUSE);
+      }
+      checksum = CrcSuffix.computeChecksum(row.value());
       changes.addAll(record.changes());
       watermark = record.watermark();
       sequence++;
     }
     boolean isAtEnd = sequence == feed.nextSequence();
-    return new Reply.FeedPage(changes, sequence, isAtEnd ? feed.watermark() : watermark, isAtEnd);
+    if (isAtEnd && checksum != feed.checksum()) {
+      return createExpired(request, LOST_COMMITS_CAUSE);
+    }
+    return new Reply.FeedPage(
+        changes, sequence, checksum, isAtEnd ? feed.watermark() : watermark, isAtEnd);
   }
 
   private static Reply.Failure createNotFound(Request.FeedRequest request) {

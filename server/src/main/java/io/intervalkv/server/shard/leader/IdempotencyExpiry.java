@@ -1,32 +1,23 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.protocol.AttemptId;
-import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.cluster.HashRange;
-import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.KeyAccess;
-import io.intervalkv.protocol.message.Reply;
-import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LoopContext;
-import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.storage.state.PageLimits;
 import io.intervalkv.storage.state.RowPage;
 import io.intervalkv.storage.state.ShardState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the expired rows of idempotency keys. It pages through their namespaces, and deletes with
- * ordinary transactions on this shard, so a row that was written again meanwhile is not lost.
+ * Deletes the expired rows of idempotency keys. It pages through their namespaces.
  *
  * <p>The cluster time determines the hash position that a pass has reached. So its work is spread
  * evenly, and a new leader continues it. See journal/idempotency-rows.md.
@@ -47,7 +38,7 @@ final class IdempotencyExpiry {
   private final int shardId;
   private final ShardState store;
   private final ShardStateMachine stateMachine;
-  private final BiConsumer<Request, Responder> requestHandler;
+  private final RowDeleter deleter;
 
   IdempotencyExpiry(
       LoopContext loopContext,
@@ -56,14 +47,14 @@ final class IdempotencyExpiry {
       int shardId,
       ShardState store,
       ShardStateMachine stateMachine,
-      BiConsumer<Request, Responder> requestHandler) {
+      RowDeleter deleter) {
     this.loopContext = loopContext;
     this.term = term;
     this.settings = settings;
     this.shardId = shardId;
     this.store = store;
     this.stateMachine = stateMachine;
-    this.requestHandler = requestHandler;
+    this.deleter = deleter;
   }
 
   void scheduleFirstPass() {
@@ -158,48 +149,14 @@ final class IdempotencyExpiry {
     }
   }
 
-  /** The deletes commit above {@code nowMicros}, also if the cluster time steps back meanwhile. */
   private void deleteRows(List<KeyAccess> deletes, long nowMicros) {
-    AttemptId id =
-        new AttemptId(
-            nowMicros,
-            loopContext.getEventLoop().getRandom().nextLong(),
-            deletes.getFirst().key().getHashPosition());
-    int[] participants = {shardId};
-    requestHandler.accept(
-        new Request.Prepare(
-            id,
-            DecisionFunction.VERSION,
-            participants,
-            /* sessionVersion= */ nowMicros,
-            /* startMicros= */ nowMicros,
-            1,
-            0,
-            deletes,
-            List.of(),
-            IntentClaim.NO_OWNER),
-        new Responder() {
-          @Override
-          public void sendReply(Reply reply) {
-            Decision decision =
-                reply instanceof Reply.StateReply vote
-                    ? new DecisionFunction(1).addState(0, vote.state())
-                    : null;
-            if (decision != null) {
-              loopContext.countEvent("idempotency_expiries");
-              requestHandler.accept(
-                  new Request.Decide(id, decision, /* isFromResolver= */ false), this);
-            }
-          }
-
-          @Override
-          public long getConnectionId() {
-            return Long.MAX_VALUE;
-          }
-
-          @Override
-          public long getMapEpoch() {
-            return loopContext.getClusterMap().getEpoch();
+    deleter.deleteRows(
+        deletes,
+        nowMicros,
+        /* startMicros= */ nowMicros,
+        decision -> {
+          if (decision != null) {
+            loopContext.countEvent("idempotency_expiries");
           }
         });
   }

@@ -36,8 +36,17 @@ final class ParticipantRequester {
 
   /** Returns whether a round can ask each of {@code shardIds}. */
   boolean hasRequestSlots(int[] shardIds) {
+    return hasRequestSlots(shardIds, /* isPartialRound= */ false);
+  }
+
+  /** Returns whether requests to {@code shardIds} leave half of the slots to recovery. */
+  boolean hasSpareRequestSlots(int[] shardIds) {
+    return hasRequestSlots(shardIds, /* isPartialRound= */ true);
+  }
+
+  private boolean hasRequestSlots(int[] shardIds, boolean isPartialRound) {
     for (int shardId : shardIds) {
-      if (shardId != localShardId && !hasRequestSlot(shardId, /* isPartialRound= */ false)) {
+      if (shardId != localShardId && !hasRequestSlot(shardId, isPartialRound)) {
         return false;
       }
     }

@@ -127,9 +127,13 @@ final class PrepareService {
     return validator.canWaitFor(request.participants()) ? null : AbortReason.SHARD_UNAVAILABLE;
   }
 
-  /** Answers a repeated request of the validating {@code attempt} together with its first. */
-  void addResponder(ShardAttempt attempt, Responder responder) {
-    getOperation(attempt).addResponder(responder);
+  /** Like {@link #sendState}, but answers together with the first request if that is validating. */
+  void sendStateAfterValidation(ShardAttempt attempt, Responder responder) {
+    if (attempt.isValidating()) {
+      getOperation(attempt).addResponder(responder);
+    } else {
+      sendState(attempt, responder);
+    }
   }
 
   /** Rejects the validating {@code attempt}, so that it never votes. */

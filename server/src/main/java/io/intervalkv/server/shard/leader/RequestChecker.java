@@ -77,6 +77,9 @@ final class RequestChecker {
         || (!request.isFirstPage() && !isOwned(request.position()))) {
       return createInvalid("an enumeration needs a version, and a position in this shard");
     }
+    if (!request.isAllNamespaces() && FeedNamespaces.isRecordKey(request.position())) {
+      return createInvalid("the namespace " + FeedNamespaces.RECORDS + " cannot be enumerated");
+    }
     return checkPage(request.maxRowCount(), 0, request.atVersion());
   }
 
@@ -129,7 +132,7 @@ final class RequestChecker {
 
   private Reply.Failure refuseKey(Key key) {
     return isOwned(key)
-        ? createInvalid("key " + key + " is in the namespace of the change feeds' records")
+        ? createInvalid("key " + key + " is in the namespace of the shards' own records")
         : createWrongShard("key " + key);
   }
 
@@ -194,10 +197,11 @@ final class RequestChecker {
         byte[] value = access.value();
         if (value != null) {
           if (!TaggedValues.isByteString(value) && !TaggedValues.isCounter(value)) {
-            return createInvalid("the value of key " + access.key() + " has no valid tag");
+            return createInvalid(
+                "the value of key " + access.key() + " has no valid tag or expiry");
           }
           Limits.checkLimit(
-              "value size in bytes", TaggedValues.getPayloadBytes(value), Limits.MAX_VALUE_BYTES);
+              "value size in bytes", TaggedValues.getValueBytes(value), Limits.MAX_VALUE_BYTES);
         }
         totalBytes += access.getSizeBytes();
       }

@@ -120,7 +120,7 @@ final class Resolution {
 
   private void distributeDecision(Decision decision) {
     if (attempt.isVoted()) {
-      decisions.logDecision(attempt, decision, /* isFromResolver= */ true);
+      decisions.logDecision(attempt, decision, DecisionRecorder.Source.RESOLVER);
     }
     Request request = new Request.Decide(accept.id(), decision, /* isFromResolver= */ true);
     for (int participantId : accept.participants()) {

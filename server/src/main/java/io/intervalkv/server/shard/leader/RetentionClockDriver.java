@@ -16,6 +16,12 @@ final class RetentionClockDriver {
   /** The time is measured once per maintenance interval, unless a commit takes longer than that. */
   private static final int MAX_INTERVAL_COUNT = 2;
 
+  /**
+   * A lead of one clock counts later, up to this much. Otherwise each measurement would lose the
+   * jitter of the cluster time, and a long TTL would end late by their sum.
+   */
+  private static final long MAX_JITTER_MICROS = 20_000;
+
   private final LoopContext loopContext;
   private final ScopedEventLoop term;
   private final ShardSettings settings;
@@ -55,9 +61,15 @@ final class RetentionClockDriver {
     long clusterMicros = loopContext.getClusterMicros();
     long maxNanos = MAX_INTERVAL_COUNT * settings.maintenanceInterval().toNanos();
     long monotonicMicros = Math.min(nowNanos - measuredNanos, maxNanos) / 1000;
-    elapsedMicros += Math.clamp(clusterMicros - measuredClusterMicros, 0, monotonicMicros);
-    measuredNanos = nowNanos;
-    measuredClusterMicros = clusterMicros;
+    long countedMicros = Math.clamp(clusterMicros - measuredClusterMicros, 0, monotonicMicros);
+    elapsedMicros += countedMicros;
+    measuredNanos =
+        Math.max(measuredNanos + countedMicros * 1000, nowNanos - MAX_JITTER_MICROS * 1000);
+    measuredClusterMicros =
+        Math.clamp(
+            measuredClusterMicros + countedMicros,
+            clusterMicros - MAX_JITTER_MICROS,
+            clusterMicros);
     return elapsedMicros;
   }
 

@@ -56,6 +56,7 @@ final class ShardLeader implements LeaderService {
   private final RetentionService retention;
   private final FeedService feeds;
   private final IdempotencyExpiry idempotencyExpiry;
+  private final RowExpiry rowExpiry;
   private final LeaderStateTransfer stateTransfer;
   private final Prefetcher prefetcher;
   private final Prefetcher.Tables tables;
@@ -118,7 +119,10 @@ final class ShardLeader implements LeaderService {
     contention = new ContentionTracker(eventLoop);
     diagnostics = new LeaderDiagnostics(context, shardId, attempts);
     DecisionRecorder decisions = new DecisionRecorder(context, ledger, roundTrip, diagnostics);
-    recovery = new RecoveryService(context, term, settings, shardId, attempts, decisions);
+    VoteCollector collector =
+        new VoteCollector(context, term, shardId, decisions, roundTrip, participantRequester);
+    recovery =
+        new RecoveryService(context, term, settings, shardId, attempts, decisions, collector);
     ReadCoordinator coordinator =
         new ReadCoordinator(context, stateMachine, bounds, restoreLock, recovery);
     reads = new ReadService(coordinator, term, store, log, bounds, keys, ranges, attempts);
@@ -144,9 +148,11 @@ final class ShardLeader implements LeaderService {
     retention =
         new RetentionService(
             context, term, settings, shardId, stateMachine, log, bounds, pins, retentionClock);
+    RowDeleter deleter = new RowDeleter(context, shardId, this::handleRequest);
     idempotencyExpiry =
-        new IdempotencyExpiry(
-            context, term, settings, shardId, store, stateMachine, this::handleRequest);
+        new IdempotencyExpiry(context, term, settings, shardId, store, stateMachine, deleter);
+    rowExpiry =
+        new RowExpiry(context, term, settings, store, stateMachine, log, retentionClock, deleter);
     feeds =
         new FeedService(
             context,
@@ -245,6 +251,7 @@ final class ShardLeader implements LeaderService {
       }
       case Request.Decide decide -> commits.handleDecide(decide);
       case Request.Resolve resolve -> commits.handleResolve(resolve.id(), responder);
+      case Request.GetVote query -> commits.handleVoteQuery(query.id(), responder);
       case Request.GetOutcome query -> {
         if (admitRequest(checker.checkOutcomeQuery(query), responder)) {
           commits.handleOutcomeQuery(query.id(), responder);
@@ -289,6 +296,7 @@ final class ShardLeader implements LeaderService {
   void handleApplied(long index) {
     log.handleApplied(index, callbacks -> prefetcher.prefetchReplies(keys, callbacks));
     keys.unpinAppliedRows();
+    rowExpiry.scheduleNewEntries();
   }
 
   @Override

@@ -20,19 +20,28 @@ public record FeedHistory(List<Checkpoint> checkpoints) implements Encodable {
 
   /**
    * The records before {@code sequence} were written by the {@link RetentionClock elapsed time}
-   * {@code elapsedMicros}, and have no change above {@code maxVersion}.
+   * {@code elapsedMicros}, have that size and {@code checksum}, and have no change above {@code
+   * maxVersion}.
    */
-  public record Checkpoint(long elapsedMicros, long sequence, long maxVersion)
+  public record Checkpoint(
+      long elapsedMicros, long sequence, long recordBytes, int checksum, long maxVersion)
       implements Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeVarLong(elapsedMicros);
       writer.writeVarLong(sequence);
+      writer.writeVarLong(recordBytes);
+      writer.writeInt(checksum);
       writer.writeVarLong(maxVersion);
     }
 
     private static Checkpoint decode(BinaryReader reader) {
-      return new Checkpoint(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+      return new Checkpoint(
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readVarLong(),
+          reader.readInt(),
+          reader.readVarLong());
     }
   }
 

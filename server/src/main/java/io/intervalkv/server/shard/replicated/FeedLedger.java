@@ -1,12 +1,10 @@
 package io.intervalkv.server.shard.replicated;
 
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.cluster.HashRange;
-import io.intervalkv.protocol.message.ChangedRow;
-import io.intervalkv.storage.state.ShardState;
-import io.intervalkv.storage.state.StoredRow;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.Encodable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,48 +12,75 @@ import org.jspecify.annotations.Nullable;
  * The replicated change feeds of a shard. It copies each installed row into the next {@link
  * FeedRecord} of the feeds that cover its key. The versions of one key are installed in ascending
  * order, so its changes have that order too.
+ *
+ * <p>A record stays open in the header until it is full, a watermark follows it, or a consumer asks
+ * for it. Large records go to blob files, which compactions do not rewrite.
  */
 public final class FeedLedger {
-  private final ShardState store;
-  private final HashRange range;
+  private final ShardRecords records;
   private final List<OpenFeed> feeds = new ArrayList<>();
-  private byte @Nullable [] partition;
+
+  /**
+   * A feed between two log entries, as the shard's header stores it. Another thread encodes it.
+   *
+   * @param openChanges begins with the {@code openBytes} of the unfinished record, which never
+   *     change
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record StoredFeed(FeedState state, byte[] openChanges, int openBytes, long openMaxVersion)
+      implements Encodable {
+    @Override
+    public void encode(BinaryWriter writer) {
+      state.encode(writer);
+      writer.writeVarLong(openBytes);
+      writer.writeRawBytes(openChanges, 0, openBytes);
+      writer.writeVarLong(openMaxVersion);
+    }
+
+    static StoredFeed decode(BinaryReader reader) {
+      FeedState state = FeedState.decode(reader);
+      byte[] openChanges = reader.readBytes();
+      return new StoredFeed(state, openChanges, openChanges.length, reader.readVarLong());
+    }
+  }
 
   /** A feed with the changes of its unfinished record. */
   private final class OpenFeed {
     FeedState state;
-    final List<ChangedRow> changes = new ArrayList<>();
+    BinaryWriter changes = new BinaryWriter();
     long maxVersion;
-    int sizeBytes;
 
     OpenFeed(FeedState state) {
       this.state = state;
     }
 
-    void addChange(ChangedRow change) {
-      changes.add(change);
-      maxVersion = Math.max(maxVersion, change.version());
-      sizeBytes += change.getSizeBytes();
-      if (sizeBytes >= FeedRecord.TARGET_BYTES) {
+    void addChange(Key key, long version, byte[] source, int valueOffset, int valueLength) {
+      FeedRecord.writeChange(changes, key, version, source, valueOffset, valueLength);
+      maxVersion = Math.max(maxVersion, version);
+      if (changes.getSize() >= FeedRecord.TARGET_BYTES) {
         finishRecord();
       }
     }
 
     void finishRecord() {
-      if (!changes.isEmpty()) {
-        byte[] row = new FeedRecord(state.watermark(), changes).encodeRow();
-        store.putRow(createKey(state, state.nextSequence()), FeedRecord.ROW_VERSION, row, 0);
-        state = state.addRecord(maxVersion);
-        changes.clear();
-        sizeBytes = 0;
+      if (changes.getSize() > 0) {
+        byte[] row = FeedRecord.encodeRow(state.checksum(), state.watermark(), changes);
+        records.putRecord(createKey(state, state.nextSequence()), row);
+        state = state.addRecord(row, maxVersion);
+        // An earlier header may still refer to the old array.
+        changes = new BinaryWriter(Math.min(row.length, FeedRecord.TARGET_BYTES) * 9 / 8);
       }
     }
   }
 
-  FeedLedger(ShardState store, HashRange range, List<FeedState> states) {
-    this.store = store;
-    this.range = range;
-    states.forEach(state -> feeds.add(new OpenFeed(state)));
+  FeedLedger(ShardRecords records, List<StoredFeed> storedFeeds) {
+    this.records = records;
+    for (StoredFeed stored : storedFeeds) {
+      OpenFeed feed = new OpenFeed(stored.state);
+      feed.changes.writeRawBytes(stored.openChanges, 0, stored.openBytes);
+      feed.maxVersion = stored.openMaxVersion;
+      feeds.add(feed);
+    }
   }
 
   /** Returns whether there is no feed, and no deleted one has rows left. */
@@ -65,22 +90,19 @@ public final class FeedLedger {
 
   /** Returns the feed of {@code namespace}, unless it is absent or deleted. */
   public @Nullable FeedState findFeed(String namespace) {
-    return feeds.stream()
-        .map(feed -> feed.state)
-        .filter(state -> !state.isDeleted() && state.namespace().equals(namespace))
+    return listFeeds().stream()
+        .filter(state -> state.namespace().equals(namespace))
         .findFirst()
         .orElse(null);
   }
 
-  public long countFeeds() {
-    return feeds.stream().filter(feed -> !feed.state.isDeleted()).count();
+  /** Omits the deleted feeds. */
+  public List<FeedState> listFeeds() {
+    return feeds.stream().map(feed -> feed.state).filter(state -> !state.isDeleted()).toList();
   }
 
   public Key createKey(FeedState feed, long sequence) {
-    if (partition == null) {
-      partition = FeedRecord.findPartition(range);
-    }
-    return FeedRecord.createKey(partition, feed.feedId(), sequence);
+    return records.createKey(feed.feedId(), sequence);
   }
 
   /** Returns a listener that records each row, and passes it to {@code nextListener}. */
@@ -88,11 +110,7 @@ public final class FeedLedger {
     return (key, previousVersion, version, source, valueOffset, valueLength) -> {
       for (OpenFeed feed : feeds) {
         if (feed.state.coversKey(key)) {
-          byte[] value =
-              valueLength == StoredRow.ABSENT
-                  ? null
-                  : Arrays.copyOfRange(source, valueOffset, valueOffset + valueLength);
-          feed.addChange(new ChangedRow(key, version, value));
+          feed.addChange(key, version, source, valueOffset, valueLength);
         }
       }
       if (nextListener != null) {
@@ -101,13 +119,30 @@ public final class FeedLedger {
     };
   }
 
-  /** Writes the unfinished records, and returns the feeds for the shard's header. */
-  List<FeedState> finishRecords() {
+  /** Returns whether the feed of {@code namespace} has a change that is in no record yet. */
+  public boolean hasOpenChanges(String namespace) {
+    return feeds.stream()
+        .anyMatch(feed -> feed.changes.getSize() > 0 && feed.state.namespace().equals(namespace));
+  }
+
+  /** Writes the unfinished record of the feed of {@code namespace}. */
+  void finishRecord(String namespace) {
+    feeds.stream()
+        .filter(feed -> feed.state.namespace().equals(namespace))
+        .forEach(OpenFeed::finishRecord);
+  }
+
+  List<StoredFeed> listStoredFeeds() {
     if (feeds.isEmpty()) {
       return List.of();
     }
-    feeds.forEach(OpenFeed::finishRecord);
-    return feeds.stream().map(feed -> feed.state).toList();
+    List<StoredFeed> storedFeeds = new ArrayList<>(feeds.size());
+    for (OpenFeed feed : feeds) {
+      storedFeeds.add(
+          new StoredFeed(
+              feed.state, feed.changes.getBuffer(), feed.changes.getSize(), feed.maxVersion));
+    }
+    return storedFeeds;
   }
 
   /**
@@ -115,7 +150,7 @@ public final class FeedLedger {
    * @param maxVersion at or above each row that the shard has installed
    */
   void applySetFeed(ShardCommand.SetFeed command, long feedId, long maxVersion) {
-    finishRecords();
+    finishRecord(command.namespace());
     for (OpenFeed feed : feeds) {
       if (!feed.state.isDeleted() && feed.state.namespace().equals(command.namespace())) {
         feed.state = feed.state.withRetention(command.retentionMicros());
@@ -123,7 +158,10 @@ public final class FeedLedger {
       }
     }
     if (command.retentionMicros() > 0) {
-      FeedHistory history = new FeedHistory(List.of(new FeedHistory.Checkpoint(0, 0, maxVersion)));
+      // After a loss of commits, another feed can get the same id, but not at the same version.
+      int checksum = Long.hashCode(maxVersion);
+      FeedHistory history =
+          new FeedHistory(List.of(new FeedHistory.Checkpoint(0, 0, 0, checksum, maxVersion)));
       feeds.add(
           new OpenFeed(
               new FeedState(
@@ -133,6 +171,8 @@ public final class FeedLedger {
                   history,
                   /* deletedSequence= */ 0,
                   /* nextSequence= */ 0,
+                  /* recordBytes= */ 0,
+                  checksum,
                   maxVersion,
                   /* watermark= */ 0)));
     }
@@ -140,8 +180,8 @@ public final class FeedLedger {
 
   /** {@code pendingChanges} has a lower bound of each version that the shard may still install. */
   void applyAdvanceFeeds(ShardCommand.AdvanceFeeds command, List<PendingChange> pendingChanges) {
-    finishRecords();
     for (OpenFeed feed : feeds) {
+      feed.finishRecord();
       FeedState oldState = feed.state;
       long watermark =
           pendingChanges.stream()
@@ -152,11 +192,7 @@ public final class FeedLedger {
       for (long sequence = oldState.deletedSequence();
           sequence < feed.state.deletedSequence();
           sequence++) {
-        store.putRow(
-            createKey(oldState, sequence),
-            FeedRecord.ROW_VERSION + 1,
-            null,
-            FeedRecord.ROW_VERSION);
+        records.deleteRecord(createKey(oldState, sequence));
       }
     }
     feeds.removeIf(

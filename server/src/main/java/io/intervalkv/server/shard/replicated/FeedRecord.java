@@ -1,60 +1,67 @@
 package io.intervalkv.server.shard.replicated;
 
-import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
-import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.message.ChangedRow;
+import io.intervalkv.storage.state.StoredRow;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The changes that one log entry has installed, or a part of them. It is the value of a row in
- * {@link FeedNamespaces#RECORDS}, so repairs, moves and checksums treat it like any other row.
+ * Consecutive changes that a shard has installed. It is the value of one of the {@link
+ * ShardRecords}.
+ *
+ * <p>Each row contains the checksum of the previous row, so its own checksum identifies the feed's
+ * whole history. A sequence number does not: a shard that loses commits uses their numbers again.
  *
  * @param watermark each change at or below this version is in an earlier record
  */
-public record FeedRecord(long watermark, List<ChangedRow> changes) {
+public record FeedRecord(int previousChecksum, long watermark, List<ChangedRow> changes) {
   /** A record ends with the change at which it reaches this size. */
   static final int TARGET_BYTES = 64 << 10;
+
+  private static final byte[] VALUE_TAG = TaggedValues.encodeByteString(new byte[0]);
 
   public static final int MAX_BYTES =
       2 * TARGET_BYTES + Limits.MAX_KEY_BYTES + TaggedValues.MAX_TAGGED_BYTES;
 
   /**
-   * All rows have this version, and their tombstones the next one. So a deletion needs no lookup,
-   * and is below the garbage collection version at once.
+   * Appends a change of {@code valueLength} bytes, or a delete, in the encoding of a {@link
+   * ChangedRow}.
    */
-  static final long ROW_VERSION = 1;
-
-  /** Returns the key of the record {@code sequence} in {@code partition}. */
-  public static Key createKey(byte[] partition, long feedId, long sequence) {
-    byte[] sort = ByteBuffer.allocate(2 * Long.BYTES).putLong(feedId).putLong(sequence).array();
-    return Key.of(FeedNamespaces.RECORDS, partition, sort);
-  }
-
-  /** Returns the partition of a shard's records: the lowest number that hashes into its range. */
-  static byte[] findPartition(HashRange range) {
-    ByteBuffer partition = ByteBuffer.allocate(Long.BYTES);
-    for (long number = 0; ; number++) {
-      if (range.contains(Key.computeHashPosition(partition.putLong(0, number).array()))) {
-        return partition.array();
-      }
+  static void writeChange(
+      BinaryWriter writer, Key key, long version, byte[] source, int valueOffset, int valueLength) {
+    key.encode(writer);
+    writer.writeLong(version);
+    writer.writeBoolean(valueLength != StoredRow.ABSENT);
+    if (valueLength != StoredRow.ABSENT) {
+      writer.writeVarLong(valueLength);
+      writer.writeRawBytes(source, valueOffset, valueLength);
     }
   }
 
-  byte[] encodeRow() {
-    BinaryWriter writer = new BinaryWriter();
-    writer.writeLong(watermark);
-    writer.writeList(changes);
-    return TaggedValues.encodeByteString(writer.toByteArray());
+  /** {@code changes} has the results of {@link #writeChange}. */
+  static byte[] encodeRow(int previousChecksum, long watermark, BinaryWriter changes) {
+    return ByteBuffer.allocate(VALUE_TAG.length + Integer.BYTES + Long.BYTES + changes.getSize())
+        .put(VALUE_TAG)
+        .putInt(previousChecksum)
+        .putLong(watermark)
+        .put(changes.getBuffer(), 0, changes.getSize())
+        .array();
   }
 
   public static FeedRecord decodeRow(byte[] row) {
-    BinaryReader reader = new BinaryReader(TaggedValues.decodeByteString(row));
-    return new FeedRecord(reader.readLong(), reader.readList(ChangedRow::decode));
+    BinaryReader reader = new BinaryReader(row, VALUE_TAG.length, row.length - VALUE_TAG.length);
+    int previousChecksum = reader.readInt();
+    long watermark = reader.readLong();
+    List<ChangedRow> changes = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      changes.add(ChangedRow.decode(reader));
+    }
+    return new FeedRecord(previousChecksum, watermark, changes);
   }
 }

@@ -1,11 +1,13 @@
 package io.intervalkv.server.shard.replicated;
 
+import io.intervalkv.protocol.CrcSuffix;
 import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.message.FeedSummary;
 
 /**
  * A shard's part of one change feed, apart from its {@link FeedRecord}s. Those have consecutive
@@ -14,6 +16,8 @@ import io.intervalkv.protocol.codec.Encodable;
  * @param feedId the index of the log entry that has created the feed
  * @param retentionMicros 0 after the feed's deletion, while some of its rows remain
  * @param deletedSequence the rows before this one are deleted. It follows {@code history} in steps.
+ * @param recordBytes the size of all records before {@code nextSequence}, deleted ones included
+ * @param checksum that of the last {@link FeedRecord}'s row
  * @param maxVersion at or above each change that precedes {@code nextSequence}
  * @param watermark no record from {@code nextSequence} on has a change at or below this version
  */
@@ -24,6 +28,8 @@ public record FeedState(
     FeedHistory history,
     long deletedSequence,
     long nextSequence,
+    long recordBytes,
+    int checksum,
     long maxVersion,
     long watermark)
     implements Encodable {
@@ -34,6 +40,16 @@ public record FeedState(
 
   public boolean isDeleted() {
     return retentionMicros == 0;
+  }
+
+  public FeedSummary createSummary() {
+    FeedHistory.Checkpoint start = history.checkpoints().getFirst();
+    return new FeedSummary(
+        namespace,
+        retentionMicros,
+        start.maxVersion(),
+        watermark,
+        recordBytes - start.recordBytes());
   }
 
   boolean coversKey(Key key) {
@@ -49,12 +65,14 @@ public record FeedState(
         history,
         deletedSequence,
         nextSequence,
+        recordBytes,
+        checksum,
         maxVersion,
         watermark);
   }
 
   /** Returns the state after one more record, whose highest change has {@code recordVersion}. */
-  FeedState addRecord(long recordVersion) {
+  FeedState addRecord(byte[] row, long recordVersion) {
     return new FeedState(
         namespace,
         feedId,
@@ -62,6 +80,8 @@ public record FeedState(
         history,
         deletedSequence,
         nextSequence + 1,
+        recordBytes + row.length,
+        CrcSuffix.computeChecksum(row),
         Math.max(maxVersion, recordVersion),
         watermark);
   }
@@ -76,7 +96,11 @@ public record FeedState(
                 : BASE_DELETION_COUNT);
     FeedHistory.Checkpoint present =
         new FeedHistory.Checkpoint(
-            Math.max(command.elapsedMicros(), last.elapsedMicros()), nextSequence, maxVersion);
+            Math.max(command.elapsedMicros(), last.elapsedMicros()),
+            nextSequence,
+            recordBytes,
+            checksum,
+            maxVersion);
     FeedHistory newHistory =
         history.advanceTo(present, Math.min(retentionMicros, command.maxAgeMicros()));
     return new FeedState(
@@ -86,6 +110,8 @@ public record FeedState(
         newHistory,
         Math.min(newHistory.getFirstSequence(), deletedSequence + maxDeletionCount),
         nextSequence,
+        recordBytes,
+        checksum,
         maxVersion,
         Math.max(watermark, newWatermark));
   }
@@ -98,6 +124,8 @@ public record FeedState(
     history.encode(writer);
     writer.writeVarLong(deletedSequence);
     writer.writeVarLong(nextSequence);
+    writer.writeVarLong(recordBytes);
+    writer.writeInt(checksum);
     writer.writeVarLong(maxVersion);
     writer.writeVarLong(watermark);
   }
@@ -110,6 +138,8 @@ public record FeedState(
         FeedHistory.decode(reader),
         reader.readVarLong(),
         reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readInt(),
         reader.readVarLong(),
         reader.readVarLong());
   }

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.DeferredReads;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -46,6 +47,9 @@ public sealed interface ShardCommand extends Encodable {
   int INDEXED_ACCEPT_TAG = 19;
   int SET_FEED_TAG = 20;
   int ADVANCE_FEEDS_TAG = 21;
+  int REMOVE_EXPIRIES_TAG = 22;
+  int FINISH_FEED_RECORD_TAG = 23;
+  int FINISH_EXPIRING_TAG = 24;
   int SET_FORMAT_VERSION_TAG = 30;
 
   /**
@@ -178,6 +182,30 @@ public sealed interface ShardCommand extends Encodable {
           writes.stream().map(PendingWrite::key), adds.stream().map(PendingAdd::key));
     }
 
+    /** See {@link TaggedValues#resolveTtl}. */
+    Accept resolveTtls(long commitMicros) {
+      List<PendingWrite> newWrites =
+          writes.stream()
+              .map(
+                  write ->
+                      new PendingWrite(
+                          write.key,
+                          write.previousVersion,
+                          TaggedValues.resolveTtl(write.value, commitMicros)))
+              .toList();
+      return new Accept(
+          id,
+          mapEpoch,
+          decisionFunctionVersion,
+          participants,
+          deferredReads,
+          vote,
+          heldReads,
+          heldRanges,
+          newWrites,
+          adds);
+    }
+
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(ACCEPT_TAG);
@@ -269,6 +297,10 @@ public sealed interface ShardCommand extends Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(FINISH_TAG);
+      encodeFields(writer);
+    }
+
+    private void encodeFields(BinaryWriter writer) {
       id.encode(writer);
       writer.writeLong(version);
       writer.writeBoolean(isFromResolver);
@@ -289,6 +321,22 @@ public sealed interface ShardCommand extends Encodable {
 
     static boolean readIsFromResolver(byte[] entry, int idOffset) {
       return entry[idOffset + AttemptId.ENCODED_BYTES + Long.BYTES] != 0;
+    }
+  }
+
+  /**
+   * Replaces the {@link Finish} of a commit that writes an expiring row.
+   *
+   * @param commitMicros the cluster time of this command, from which each TTL counts. The version
+   *     can be as old as the transaction's first read, and the vote can be long before the
+   *     decision.
+   */
+  record FinishExpiring(Finish finish, long commitMicros) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(FINISH_EXPIRING_TAG);
+      finish.encodeFields(writer);
+      writer.writeLong(commitMicros);
     }
   }
 
@@ -486,6 +534,24 @@ public sealed interface ShardCommand extends Encodable {
     }
   }
 
+  /** Ends the open record of a feed, so that a consumer can read its changes. */
+  record FinishFeedRecord(String namespace) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(FINISH_FEED_RECORD_TAG);
+      writer.writeString(namespace);
+    }
+  }
+
+  /** Removes entries of the {@link ExpiryIndex} whose rows are deleted or overwritten. */
+  record RemoveExpiries(List<ExpiryEntry.Position> positions) implements ShardCommand {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(REMOVE_EXPIRIES_TAG);
+      writer.writeList(positions);
+    }
+  }
+
   /** Replaces the elapsed time of the {@link RetentionClock}. */
   record SetElapsedTime(long elapsedMicros) implements ShardCommand {
     @Override
@@ -527,6 +593,8 @@ public sealed interface ShardCommand extends Encodable {
       case ACCEPT_TAG -> Accept.decodeFields(reader);
       case REJECT_TAG -> new Reject(AttemptId.decode(reader), reader.readBoolean());
       case FINISH_TAG -> Finish.decodeFields(reader);
+      case FINISH_EXPIRING_TAG ->
+          new FinishExpiring(Finish.decodeFields(reader), reader.readLong());
       case BARRIER_TAG -> new Barrier(reader.readLong());
       case SET_BOUNDS_TAG -> new SetBounds(LoggedBounds.decode(reader));
       case SETTLE_TAG ->
@@ -545,6 +613,8 @@ public sealed interface ShardCommand extends Encodable {
       case SET_FEED_TAG -> new SetFeed(reader.readString(), reader.readLong());
       case ADVANCE_FEEDS_TAG ->
           new AdvanceFeeds(reader.readLong(), reader.readLong(), reader.readLong());
+      case REMOVE_EXPIRIES_TAG -> new RemoveExpiries(reader.readList(ExpiryEntry.Position::decode));
+      case FINISH_FEED_RECORD_TAG -> new FinishFeedRecord(reader.readString());
       case SET_RESTORE_TAG -> new SetRestore(RestoreRecord.decode(reader));
       case SET_ELAPSED_TIME_TAG -> new SetElapsedTime(reader.readLong());
       case SET_EXPIRY_LIMITS_TAG -> new SetExpiryLimits(RetentionClock.ExpiryLimits.decode(reader));

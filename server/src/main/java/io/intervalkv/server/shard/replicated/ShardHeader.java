@@ -26,7 +26,8 @@ record ShardHeader(
     List<SnapshotPin> pins,
     EarlyCollection earlyCollection,
     RestoreRecord restore,
-    List<FeedState> feeds,
+    List<FeedLedger.StoredFeed> feeds,
+    long nextExpirySequence,
     int formatVersion)
     implements Encodable {
   static final ShardHeader INITIAL =
@@ -39,12 +40,14 @@ record ShardHeader(
           EarlyCollection.NONE,
           RestoreRecord.INITIAL,
           List.of(),
+          0,
           FormatRange.NO_VERSION);
 
   private static final int RESTORE_TAG = 1;
   private static final int EARLY_COLLECTION_TAG = 2;
   private static final int RETENTION_CLOCK_TAG = 4;
   private static final int FEEDS_TAG = 5;
+  private static final int EXPIRY_INDEX_TAG = 6;
   private static final int FORMAT_VERSION_TAG = 10;
 
   @Override
@@ -73,6 +76,10 @@ record ShardHeader(
       writer.writeByte(FEEDS_TAG);
       writer.writeList(feeds);
     }
+    if (nextExpirySequence > 0) {
+      writer.writeByte(EXPIRY_INDEX_TAG);
+      writer.writeVarLong(nextExpirySequence);
+    }
   }
 
   static ShardHeader decode(BinaryReader reader) {
@@ -83,13 +90,15 @@ record ShardHeader(
     RestoreRecord restore = INITIAL.restore;
     RetentionClock retentionClock = INITIAL.retentionClock;
     EarlyCollection earlyCollection = INITIAL.earlyCollection;
-    List<FeedState> feeds = INITIAL.feeds;
+    List<FeedLedger.StoredFeed> feeds = INITIAL.feeds;
+    long nextExpirySequence = INITIAL.nextExpirySequence;
     int formatVersion = INITIAL.formatVersion;
     while (reader.hasRemaining()) {
       int tag = reader.readByte();
       switch (tag) {
         case FORMAT_VERSION_TAG -> formatVersion = reader.readVarInt();
-        case FEEDS_TAG -> feeds = reader.readList(FeedState::decode);
+        case FEEDS_TAG -> feeds = reader.readList(FeedLedger.StoredFeed::decode);
+        case EXPIRY_INDEX_TAG -> nextExpirySequence = reader.readVarLong();
         case RESTORE_TAG -> restore = RestoreRecord.decode(reader);
         case EARLY_COLLECTION_TAG -> earlyCollection = EarlyCollection.decode(reader);
         case RETENTION_CLOCK_TAG -> retentionClock = RetentionClock.decode(reader);
@@ -105,6 +114,7 @@ record ShardHeader(
         earlyCollection,
         restore,
         feeds,
+        nextExpirySequence,
         formatVersion);
   }
 }

@@ -14,12 +14,13 @@ class FeedHistoryTest {
   /** One record is written per interval, so a sequence number also stands for a time. */
   @Test
   void keepsEachRecordForItsRetentionAndAtMostAnEighthLonger() {
-    FeedHistory history = new FeedHistory(List.of(new FeedHistory.Checkpoint(0, 0, 0)));
+    FeedHistory history = new FeedHistory(List.of(new FeedHistory.Checkpoint(0, 0, 0, 0, 0)));
     LongSummaryStatistics ages = new LongSummaryStatistics();
     for (long count = 1; count * INTERVAL_MICROS < 3 * RETENTION_MICROS; count++) {
       history =
           history.advanceTo(
-              new FeedHistory.Checkpoint(count * INTERVAL_MICROS, count, count), RETENTION_MICROS);
+              new FeedHistory.Checkpoint(count * INTERVAL_MICROS, count, 0, 0, count),
+              RETENTION_MICROS);
       if (count * INTERVAL_MICROS >= RETENTION_MICROS) {
         ages.accept((count - history.getFirstSequence()) * INTERVAL_MICROS);
       }

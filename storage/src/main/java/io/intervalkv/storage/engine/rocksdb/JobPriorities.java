@@ -1,5 +1,6 @@
 package io.intervalkv.storage.engine.rocksdb;
 
+import io.intervalkv.scheduling.LinuxThreads;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -82,6 +82,7 @@ public final class RocksDbEngine implements StorageEngine {
   private final List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
   private final List<ColumnFamilyHandle> columnFamilies = new ArrayList<>();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final ReadOptions latestReadOptions = new ReadOptions();
   private final WriteBatchPool batchPool = new WriteBatchPool();
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final CompactionThrottle throttle;
@@ -404,8 +405,12 @@ public final class RocksDbEngine implements StorageEngine {
 
   @Override
   public byte @Nullable [] get(KeySpace keySpace, byte[] key) {
+    return readValue(keySpace, latestReadOptions, key);
+  }
+
+  private byte @Nullable [] readValue(KeySpace keySpace, ReadOptions options, byte[] key) {
     try {
-      return database.get(getColumnFamily(keySpace), key);
+      return database.get(getColumnFamily(keySpace), options, key);
     } catch (RocksDBException exception) {
       throw translateException("read", exception);
     }
@@ -624,6 +629,7 @@ public final class RocksDbEngine implements StorageEngine {
 
   private void closeOptions() {
     writeOptions.close();
+    latestReadOptions.close();
     batchPool.close();
     descriptors.forEach(descriptor -> descriptor.getOptions().close());
     databaseOptions.close();
@@ -679,6 +685,14 @@ public final class RocksDbEngine implements StorageEngine {
       ReadOptions options =
           new ReadOptions().setSnapshot(snapshot).setTotalOrderSeek(true).setFillCache(false);
       return new RocksDbCursor(RocksDbEngine.this, keySpace, options);
+    }
+
+    /** Fills the block cache, because each lookup of a large value needs an index of each level. */
+    @Override
+    public byte @Nullable [] get(KeySpace keySpace, byte[] key) {
+      try (ReadOptions options = new ReadOptions().setSnapshot(snapshot)) {
+        return readValue(keySpace, options, key);
+      }
     }
 
     @Override

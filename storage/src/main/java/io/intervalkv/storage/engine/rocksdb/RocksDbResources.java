@@ -201,8 +201,12 @@ public final class RocksDbResources implements AutoCloseable {
             .setMetadataBlockSize(INDEX_PARTITION_BYTES)
             .setPinTopLevelIndexAndFilter(false)
             .setBlockSize(BLOCK_BYTES);
+    // Batches are sorted, so the search of each insert starts at the previous one, instead of the
+    // top of the skip list. The Java binding has no setter.
+    Properties properties = new Properties();
+    properties.setProperty("memtable_insert_with_hint_prefix_extractor", "capped:1");
     ColumnFamilyOptions options =
-        new ColumnFamilyOptions()
+        ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
             .setWriteBufferSize(memtableBytes)
             .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
             .setMaxBytesForLevelBase(baseLevelBytes)
@@ -215,8 +219,7 @@ public final class RocksDbResources implements AutoCloseable {
             .setHardPendingCompactionBytesLimit(STOP_BACKLOG_BYTES)
             .setLevel0SlowdownWritesTrigger(STOP_TABLE_COUNT)
             .setLevel0StopWritesTrigger(STOP_TABLE_COUNT)
-            // Tables hold only small values, and compressing them was a sixth of a compaction's
-            // cost.
+            // The stored size of rows bounds the work of a page and the output of a compaction.
             .setCompressionType(CompressionType.NO_COMPRESSION);
     if (keySpace == KeySpace.ROWS) {
       tableConfig.setFilterPolicy(bloomFilter).setWholeKeyFiltering(false);
@@ -226,6 +229,9 @@ public final class RocksDbResources implements AutoCloseable {
           .setLevel0FileNumCompactionTrigger(selectRowCompactionTableCount())
           .useFixedLengthPrefixExtractor(StorageEngine.ROW_PREFIX_BYTES)
           .setMemtablePrefixBloomSizeRatio(0.02);
+    } else if (keySpace == KeySpace.METADATA) {
+      // Most of it is the queue of the garbage collector, whose sorted keys shrink to a third.
+      options.setCompressionType(CompressionType.LZ4_COMPRESSION);
     } else if (keySpace == KeySpace.LARGE_ROWS) {
       options
           .setLevel0FileNumCompactionTrigger(LARGE_ROW_COMPACTION_TABLE_COUNT)

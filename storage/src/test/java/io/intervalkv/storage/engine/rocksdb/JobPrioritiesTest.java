@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.intervalkv.scheduling.LinuxThreads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

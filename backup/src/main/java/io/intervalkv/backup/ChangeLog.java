@@ -1,0 +1,215 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.Change;
+import io.intervalkv.client.FeedCursor;
+import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.protocol.CrcSuffix;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/**
+ * The changes that follow the snapshot of a backup, in consecutively numbered segments. Each ends
+ * with the feed cursor of the next one, and none is replaced. The segments through one of them have
+ * each change at or below its cursor's watermark. Thread-safe.
+ */
+final class ChangeLog {
+  /** A segment ends with the page of the feed at which it reaches this size. */
+  static final int TARGET_SEGMENT_BYTES = 16 << 20;
+
+  private static final int MAX_SEGMENT_BYTES = 4 * TARGET_SEGMENT_BYTES;
+  private static final int TARGET_BLOCK_BYTES = 512 << 10;
+  private static final String NAME_PREFIX = "changes-";
+  private static final String NAME_SUFFIX = ".bin";
+
+  private final ObjectStore store;
+  private final SnapshotToken snapshotToken;
+
+  /** The blocks of a segment that is not yet stored. Confined to one thread at a time. */
+  final class SegmentWriter {
+    private final long segmentIndex;
+    private final ByteArrayOutputStream content = new ByteArrayOutputStream();
+    private long checksum;
+    private long changeCount;
+
+    private SegmentWriter(long segmentIndex) {
+      this.segmentIndex = segmentIndex;
+      this.checksum = computeInitialChecksum(segmentIndex);
+    }
+
+    void addChanges(List<Change> changes) {
+      List<Change> block = new ArrayList<>();
+      int blockBytes = 0;
+      for (Change change : changes) {
+        block.add(change);
+        blockBytes += BlockFormat.estimateChangeBytes(change);
+        if (blockBytes >= TARGET_BLOCK_BYTES) {
+          addBlock(BlockFormat.encodeChanges(block, checksum));
+          block.clear();
+          blockBytes = 0;
+        }
+      }
+      if (!block.isEmpty()) {
+        addBlock(BlockFormat.encodeChanges(block, checksum));
+      }
+      changeCount += changes.size();
+    }
+
+    private void addBlock(BlockFormat.EncodedBlock block) {
+      content.writeBytes(block.bytes());
+      checksum = block.checksum();
+    }
+
+    long getSegmentIndex() {
+      return segmentIndex;
+    }
+
+    int getSizeBytes() {
+      return content.size();
+    }
+
+    long getChangeCount() {
+      return changeCount;
+    }
+
+    void addTrailer(FeedCursor nextCursor) {
+      addBlock(
+          BlockFormat.encodeTrailer(
+              new BlockFormat.Trailer(snapshotToken.toString(), changeCount, nextCursor.toString()),
+              checksum));
+    }
+
+    /** See {@link ObjectStore#createObject}. */
+    boolean storeSegment() throws IOException {
+      return store.createObject(formatName(segmentIndex), content.toByteArray());
+    }
+  }
+
+  ChangeLog(ObjectStore store, SnapshotToken snapshotToken) {
+    this.store = store;
+    this.snapshotToken = snapshotToken;
+  }
+
+  static boolean isSegmentName(String name) {
+    return name.matches(NAME_PREFIX + "\\d{13}\\" + NAME_SUFFIX);
+  }
+
+  private static String formatName(long segmentIndex) {
+    return String.format(Locale.ROOT, "%s%013d%s", NAME_PREFIX, segmentIndex, NAME_SUFFIX);
+  }
+
+  /** Counts a missing segment too, if a later one exists. */
+  long countSegments() throws IOException {
+    return store.listObjects().keySet().stream()
+        .filter(ChangeLog::isSegmentName)
+        .map(name -> name.substring(NAME_PREFIX.length(), name.length() - NAME_SUFFIX.length()))
+        .mapToLong(digits -> Long.parseLong(digits) + 1)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the first index from {@code segmentIndex} on that has no segment. */
+  long findEnd(long segmentIndex) throws IOException {
+    long index = segmentIndex;
+    while (store.findSize(formatName(index)).isPresent()) {
+      index++;
+    }
+    return index;
+  }
+
+  SegmentWriter createWriter(long segmentIndex) {
+    return new SegmentWriter(segmentIndex);
+  }
+
+  /** Returns the cursor after the changes of a segment. */
+  FeedCursor readCursor(long segmentIndex) throws IOException {
+    String name = formatName(segmentIndex);
+    try {
+      BlockFormat.Trailer trailer = BlockFormat.readTrailer(store, name, readSize(name)).trailer();
+      if (!trailer.snapshotToken().equals(snapshotToken.toString())) {
+        throw new MalformedDataException("it belongs to another backup");
+      }
+      return FeedCursor.parse(trailer.nextCursor());
+    } catch (MalformedDataException | IllegalArgumentException exception) {
+      throw createDamageFailure(name, exception);
+    }
+  }
+
+  /** Returns the highest version that the first {@code segmentCount} segments can restore. */
+  long readWatermark(long segmentCount) throws IOException {
+    return segmentCount == 0
+        ? snapshotToken.version()
+        : readCursor(segmentCount - 1).getWatermark();
+  }
+
+  /**
+   * Returns how many of the first {@code segmentCount} segments have all changes through {@code
+   * version}, or else {@code segmentCount}. A damaged segment counts as sufficient, so that it
+   * fails only the versions that need it.
+   */
+  long countRequiredSegments(long version, long segmentCount) throws IOException {
+    long lowCount = 0;
+    long highCount = segmentCount;
+    while (lowCount < highCount) {
+      long middleCount = (lowCount + highCount) / 2;
+      if (isBelowVersion(middleCount, version)) {
+        lowCount = middleCount + 1;
+      } else {
+        highCount = middleCount;
+      }
+    }
+    return lowCount;
+  }
+
+  private boolean isBelowVersion(long segmentCount, long version) throws IOException {
+    try {
+      return readWatermark(segmentCount) < version;
+    } catch (TransferException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Checks a segment, passes the changes of each block to {@code visitor}, and returns its size.
+   */
+  int visitChanges(long segmentIndex, Consumer<List<Change>> visitor) throws IOException {
+    String name = formatName(segmentIndex);
+    long sizeBytes = readSize(name);
+    try {
+      if (sizeBytes > MAX_SEGMENT_BYTES) {
+        throw new MalformedDataException("it has " + sizeBytes + " bytes");
+      }
+      BlockFormat.decodeChangeSegment(
+          ByteBuffer.wrap(store.readRange(name, 0, (int) sizeBytes)),
+          computeInitialChecksum(segmentIndex),
+          visitor);
+      return (int) sizeBytes;
+    } catch (MalformedDataException exception) {
+      throw createDamageFailure(name, exception);
+    }
+  }
+
+  /** A segment of another backup, or with another index, then fails at its first block. */
+  private long computeInitialChecksum(long segmentIndex) {
+    return Integer.toUnsignedLong(
+        CrcSuffix.computeChecksum(
+            (snapshotToken + formatName(segmentIndex)).getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private long readSize(String name) throws IOException {
+    return store
+        .findSize(name)
+        .orElseThrow(() -> new TransferException(store.describeObject(name) + " is missing"));
+  }
+
+  private TransferException createDamageFailure(String name, RuntimeException cause) {
+    return new TransferException(
+        "%s is damaged: %s".formatted(store.describeObject(name), cause.getMessage()), cause);
+  }
+}

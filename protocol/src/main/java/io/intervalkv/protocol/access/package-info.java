@@ -1,0 +1,2 @@
+/** Grants per namespace, revoked certificates, and the owners of ids. */
+package io.intervalkv.protocol.access;

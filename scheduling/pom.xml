@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.intervalkv</groupId>
+    <artifactId>intervalkv-parent</artifactId>
+    <version>0.3.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>intervalkv-scheduling</artifactId>
+  <description>The Linux scheduling policies of threads.</description>
+</project>

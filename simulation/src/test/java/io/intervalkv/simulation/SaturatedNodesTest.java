@@ -1,0 +1,51 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Nodes with so little CPU that a commit outlasts the recovery delay. All times are simulated. */
+class SaturatedNodesTest {
+  private static final int NODE_COUNT = 9;
+  private static final int RATE = 1000;
+
+  @Test
+  void resolvesFewVotesOfLiveClients() {
+    verifyResolutionCount(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Blocking and inherited votes are resolved without the added recovery delay",
+      withExceptions = AssertionError.class)
+  void resolvesFewVotesOfLiveClientsThatBlockRequests() {
+    verifyResolutionCount(1);
+  }
+
+  private static void verifyResolutionCount(int seed) {
+    SimulatedCluster cluster =
+        SimulatedCluster.startCluster(
+            seed,
+            ClusterConfiguration.DEFAULT.withWarmNodes().withSize(NODE_COUNT, 4 * NODE_COUNT));
+    OpenLoad load = new OpenLoad(cluster, DatabaseOptions.DEFAULT.timeout(), 12);
+    load.setKeysPerTransaction(8);
+    RandomGenerator random = cluster.getScheduler().createRandom();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getLoops().getFirst().setFrameCost(Duration.ofNanos(random.nextLong(600_000, 900_000)));
+    }
+    load.runPhase(RATE, 3);
+    long earlierCount = cluster.getServerEventCount("resolutions");
+
+    OpenLoad.Phase phase = load.runPhase(RATE, 4);
+
+    long resolutionCount = cluster.getServerEventCount("resolutions") - earlierCount;
+    assertThat(resolutionCount).isLessThan(phase.goodputCount / 3);
+  }
+}
