@@ -9,7 +9,10 @@ import java.util.stream.IntStream;
  */
 public record FormatRange(int minVersion, int maxVersion) implements Encodable {
   /** The range of this build: the format of its release, and at most that of the previous one. */
-  public static final FormatRange SUPPORTED = new FormatRange(6, 6);
+  public static final FormatRange SUPPORTED = new FormatRange(6, 7);
+
+  /** The first version after that of 0.3.0. */
+  public static final int VERSION_7 = 7;
 
   /** Is below every version. */
   public static final int NO_VERSION = 0;
