@@ -61,7 +61,8 @@ import org.junit.jupiter.params.provider.CsvSource;
   "state-format-4,2290,1",
   "node-format-3,2290,1",
   "node-format-4,2290,1",
-  "release-678d0f45,14290,1"
+  "release-678d0f45,14290,1",
+  "release-a048fa77,2390,1"
 })
 class ReleasedFilesTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);

@@ -5,7 +5,9 @@ import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.FeedChecksums;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
@@ -21,7 +23,10 @@ import java.util.stream.IntStream;
  */
 public record FeedCursor(
     long clusterId, String namespace, long startVersion, List<Position> positions) {
-  private static final int FORMAT_VERSION = 1;
+  /** The positions have the encoding of the cluster's format 6, which has no checksums. */
+  private static final int UNCHAINED_FORMAT_VERSION = 1;
+
+  private static final int FORMAT_VERSION = 2;
 
   /**
    * The progress in the records of the shard that owns {@code hashRange}.
@@ -37,7 +42,7 @@ public record FeedCursor(
       hashRange.encode(writer);
       writer.writeVarLong(feedId);
       writer.writeVarLong(sequence);
-      writer.writeInt(checksum);
+      FeedChecksums.writeChecksum(checksum, writer);
       writer.writeVarLong(watermark);
     }
 
@@ -46,7 +51,7 @@ public record FeedCursor(
           HashRange.decode(reader),
           reader.readVarLong(),
           reader.readVarLong(),
-          reader.readInt(),
+          FeedChecksums.readChecksum(reader),
           reader.readVarLong());
     }
   }
@@ -101,9 +106,10 @@ public record FeedCursor(
       byte[] bytes = Base64.getUrlDecoder().decode(text);
       BinaryReader reader = new BinaryReader(bytes);
       int formatVersion = reader.readByte();
-      if (formatVersion != FORMAT_VERSION) {
+      if (formatVersion != FORMAT_VERSION && formatVersion != UNCHAINED_FORMAT_VERSION) {
         throw new MalformedDataException("unknown format version " + formatVersion);
       }
+      reader.setFormatVersion(getClusterFormat(formatVersion));
       FeedCursor cursor =
           new FeedCursor(
               reader.readLong(),
@@ -122,11 +128,23 @@ public record FeedCursor(
     }
   }
 
+  private static int getClusterFormat(int cursorFormatVersion) {
+    return cursorFormatVersion == UNCHAINED_FORMAT_VERSION
+        ? FormatRange.VERSION_7 - 1
+        : FormatRange.VERSION_7;
+  }
+
   /** Returns URL-safe Base64, with about 40 characters per shard. */
   @Override
   public String toString() {
     BinaryWriter writer = new BinaryWriter();
-    writer.writeByte(FORMAT_VERSION);
+    // Until an upgrade is finalized, a consumer can return to the previous release.
+    int formatVersion =
+        positions.stream().allMatch(position -> position.checksum == FeedChecksums.NO_CHECKSUM)
+            ? UNCHAINED_FORMAT_VERSION
+            : FORMAT_VERSION;
+    writer.setFormatVersion(getClusterFormat(formatVersion));
+    writer.writeByte(formatVersion);
     writer.writeLong(clusterId);
     writer.writeString(namespace);
     writer.writeLong(startVersion);

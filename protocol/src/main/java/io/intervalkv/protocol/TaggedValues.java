@@ -1,5 +1,7 @@
 package io.intervalkv.protocol;
 
+import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.FormatRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -83,6 +85,19 @@ public final class TaggedValues {
     }
     ByteBuffer row = ByteBuffer.wrap(tagged.clone());
     return row.put(0, EXPIRY_TIME_TAG).putLong(1, commitMicros + row.getLong(1)).array();
+  }
+
+  /** Returns a row's value for a reader of {@code formatVersion}. Format 6 has no expiry time. */
+  public static byte[] convertToFormat(byte[] tagged, int formatVersion) {
+    return formatVersion < FormatRange.VERSION_7 && isExpiring(tagged)
+        ? encodeByteString(decodeByteString(tagged))
+        : tagged;
+  }
+
+  /** Writes the value of a row, or null for an absent one, in the format of {@code writer}. */
+  public static void writeNullableValue(byte @Nullable [] tagged, BinaryWriter writer) {
+    writer.writeNullableBytes(
+        tagged == null ? null : convertToFormat(tagged, writer.getFormatVersion()));
   }
 
   /** Returns the expiry time of a row for which {@link #isExpiring} holds. */

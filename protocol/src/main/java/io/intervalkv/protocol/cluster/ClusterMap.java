@@ -257,7 +257,9 @@ public final class ClusterMap implements Encodable {
     metadataShard.encode(writer);
     writer.writeList(dataShards);
     format.encode(writer);
-    accessList.encode(writer);
+    if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+      accessList.encode(writer);
+    }
   }
 
   /** Encodes the map for a disk or a log, in the cluster's active format. */
@@ -282,7 +284,9 @@ public final class ClusterMap implements Encodable {
           ShardInfo.decode(reader),
           reader.readList(ShardInfo::decode),
           FormatState.decode(reader),
-          AccessList.decode(reader));
+          reader.getFormatVersion() >= FormatRange.VERSION_7
+              ? AccessList.decode(reader)
+              : AccessList.EMPTY);
     } catch (IllegalArgumentException exception) {
       throw new MalformedDataException("invalid cluster map: " + exception.getMessage(), exception);
     } finally {

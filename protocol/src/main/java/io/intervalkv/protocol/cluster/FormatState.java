@@ -5,6 +5,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.FormatRange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The format that a cluster writes, and the progress of its change to the next one.
@@ -29,6 +30,14 @@ public record FormatState(int activeVersion, long finalizationEpoch, List<Intege
 
   public boolean isFinalizing() {
     return finalizationEpoch > 0;
+  }
+
+  /** Returns null if {@code version} is active, and otherwise why {@code feature} is refused. */
+  public @Nullable String checkFeature(String feature, int version) {
+    return activeVersion >= version
+        ? null
+        : "%s needs format version %d, but the cluster has %d: upgrade all nodes, and run `upgrade finalize`"
+            .formatted(feature, version, activeVersion);
   }
 
   public int getNextVersion() {

@@ -17,7 +17,7 @@ public record ChangedRow(Key key, long version, byte @Nullable [] value) impleme
   public void encode(BinaryWriter writer) {
     key.encode(writer);
     writer.writeLong(version);
-    writer.writeNullableBytes(value);
+    TaggedValues.writeNullableValue(value, writer);
   }
 
   public static ChangedRow decode(BinaryReader reader) {

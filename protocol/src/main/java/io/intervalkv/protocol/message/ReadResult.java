@@ -1,5 +1,6 @@
 package io.intervalkv.protocol.message;
 
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -17,7 +18,7 @@ public record ReadResult(
     implements Encodable {
   @Override
   public void encode(BinaryWriter writer) {
-    writer.writeNullableBytes(value);
+    TaggedValues.writeNullableValue(value, writer);
     encodeVersions(writer, writeVersion, validFrom, validThrough);
   }
 

@@ -8,6 +8,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,9 @@ public sealed interface Reply extends Encodable {
       writer.writeByte(0);
       map.encode(writer);
       writer.writeVarLong(minPreferredVersion);
-      writer.writeLong(ownerSeed);
+      if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+        writer.writeLong(ownerSeed);
+      }
     }
   }
 
@@ -119,7 +122,9 @@ public sealed interface Reply extends Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(5);
-      writer.writeEnum(code);
+      boolean isCodeKnown =
+          code != ErrorCode.PERMISSION_DENIED || writer.getFormatVersion() >= FormatRange.VERSION_7;
+      writer.writeEnum(isCodeKnown ? code : ErrorCode.INVALID_REQUEST);
       writer.writeVarLong(leaderHint);
       writer.writeString(message);
     }
@@ -132,8 +137,8 @@ public sealed interface Reply extends Encodable {
    * @param lastKey null if the page covers the whole range. Otherwise the page covers the range
    *     through this key, which may be absent; such a page may have no row.
    * @param isVersionInDoubt see {@link ReadReply}
-   * @param hasOmittedWriter whether the shard has not waited for a writer beyond {@code lastKey}. A
-   *     version that the page has selected is then not fresh for the rest of the range.
+   * @param hasOmittedWriter whether the page has selected its version without waiting for a writer
+   *     beyond {@code lastKey}. That version is then not fresh for the rest of the range.
    */
   record ScanReply(
       List<ScannedRow> rows,
@@ -150,13 +155,22 @@ public sealed interface Reply extends Encodable {
 
     @Override
     public void encode(BinaryWriter writer) {
+      boolean hasFlag = writer.getFormatVersion() >= FormatRange.VERSION_7;
+      if (hasOmittedWriter && !hasFlag) {
+        // A receiver of format 6 would take the version as fresh for the whole range.
+        new Failure(ErrorCode.WAIT_EXPIRED, "an undecided transaction holds a key of the range")
+            .encode(writer);
+        return;
+      }
       writer.writeByte(6);
       writer.writeList(rows);
       writer.writeNullable(lastKey);
       writer.writeLong(validFrom);
       writer.writeLong(validThrough);
       writer.writeBoolean(isVersionInDoubt);
-      writer.writeBoolean(hasOmittedWriter);
+      if (hasFlag) {
+        writer.writeBoolean(hasOmittedWriter);
+      }
     }
   }
 
@@ -173,7 +187,7 @@ public sealed interface Reply extends Encodable {
       writer.writeByte(61);
       writer.writeLong(feedId);
       writer.writeLong(sequence);
-      writer.writeInt(checksum);
+      FeedChecksums.writeChecksum(checksum, writer);
       writer.writeLong(minVersion);
     }
   }
@@ -197,7 +211,7 @@ public sealed interface Reply extends Encodable {
       writer.writeByte(62);
       writer.writeList(changes);
       writer.writeLong(nextSequence);
-      writer.writeInt(nextChecksum);
+      FeedChecksums.writeChecksum(nextChecksum, writer);
       writer.writeLong(watermark);
       writer.writeBoolean(isAtEnd);
     }
@@ -309,7 +323,13 @@ public sealed interface Reply extends Encodable {
   static Reply decode(BinaryReader reader) {
     int type = reader.readByte();
     return switch (type) {
-      case 0 -> new MapReply(ClusterMap.decode(reader), reader.readVarLong(), reader.readLong());
+      case 0 ->
+          new MapReply(
+              ClusterMap.decode(reader),
+              reader.readVarLong(),
+              reader.getFormatVersion() >= FormatRange.VERSION_7
+                  ? reader.readLong()
+                  : OwnedIds.NO_SEED);
       case 1 -> new StatusReply(NodeStatus.decode(reader));
       case 2 -> {
         boolean isVersionInDoubt = reader.readBoolean();
@@ -329,20 +349,20 @@ public sealed interface Reply extends Encodable {
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong(),
               reader.readBoolean(),
-              reader.readBoolean());
+              reader.getFormatVersion() >= FormatRange.VERSION_7 && reader.readBoolean());
       case 7 -> new PinReply(reader.readNonNegativeLong());
       case 8 -> new KeyOverloaded(Key.decode(reader), reader.readVarInt());
       case 61 ->
           new FeedStart(
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong(),
-              reader.readInt(),
+              FeedChecksums.readChecksum(reader),
               reader.readNonNegativeLong());
       case 62 ->
           new FeedPage(
               reader.readList(ChangedRow::decode),
               reader.readNonNegativeLong(),
-              reader.readInt(),
+              FeedChecksums.readChecksum(reader),
               reader.readNonNegativeLong(),
               reader.readBoolean());
       case 63 -> new FeedList(reader.readList(FeedSummary::decode));

@@ -3,6 +3,7 @@ package io.intervalkv.protocol.message;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 
 /**
  * The envelope of a reply.
@@ -52,7 +53,9 @@ public record ReplyFrame(
       boolean hasLargeBacklog) {
     writer.writeVarLong(requestId);
     writer.writeLong(serverMicros);
-    writer.writeVarLong(unconfirmedMicros);
+    if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+      writer.writeVarLong(unconfirmedMicros);
+    }
     writer.writeVarLong(mapEpoch);
     writer.writeVarLong(lastNodeId);
     writer.writeVarLong(admissionThreshold);
@@ -69,7 +72,7 @@ public record ReplyFrame(
     BinaryReader header = reader.duplicate();
     header.readVarLong();
     header.readLong();
-    header.readVarLong();
+    readUnconfirmedMicros(header);
     header.readVarLong();
     header.readVarLong();
     header.readVarLong();
@@ -86,7 +89,7 @@ public record ReplyFrame(
         writer,
         reader.readVarLong(),
         reader.readLong(),
-        reader.readVarLong(),
+        readUnconfirmedMicros(reader),
         reader.readVarLong(),
         reader.readVarInt(),
         Math.max(reader.readVarInt(), minThreshold),
@@ -98,12 +101,16 @@ public record ReplyFrame(
     }
   }
 
+  private static long readUnconfirmedMicros(BinaryReader reader) {
+    return reader.getFormatVersion() >= FormatRange.VERSION_7 ? reader.readVarLong() : 0;
+  }
+
   public static ReplyFrame decode(BinaryReader reader) {
     ReplyFrame frame =
         new ReplyFrame(
             reader.readVarLong(),
             reader.readLong(),
-            reader.readVarLong(),
+            readUnconfirmedMicros(reader),
             reader.readVarLong(),
             reader.readVarInt(),
             reader.readVarInt(),

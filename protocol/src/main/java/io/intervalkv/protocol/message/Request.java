@@ -17,6 +17,7 @@ import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -486,7 +487,7 @@ public sealed interface Request extends Encodable {
       writer.writeString(namespace);
       writer.writeLong(feedId);
       writer.writeLong(sequence);
-      writer.writeInt(checksum);
+      FeedChecksums.writeChecksum(checksum, writer);
       writer.writeVarLong(targetBytes);
     }
   }
@@ -756,8 +757,13 @@ public sealed interface Request extends Encodable {
   record DeclareCaller(String name) implements Request {
     @Override
     public void encode(BinaryWriter writer) {
-      writer.writeByte(82);
-      writer.writeString(name);
+      if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+        writer.writeByte(82);
+        writer.writeString(name);
+      } else {
+        // A node of format 6 has no grants, and ignores the release of intents that nobody holds.
+        new UpdateIntents(/* ownerId= */ 0, /* isRelease= */ true).encode(writer);
+      }
     }
   }
 

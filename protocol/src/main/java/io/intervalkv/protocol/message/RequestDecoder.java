@@ -117,7 +117,7 @@ final class RequestDecoder {
               reader.readString(),
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong(),
-              reader.readInt(),
+              FeedChecksums.readChecksum(reader),
               reader.readVarInt());
       case 80 ->
           new Request.SetGrant(

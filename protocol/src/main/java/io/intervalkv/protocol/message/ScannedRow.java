@@ -1,6 +1,7 @@
 package io.intervalkv.protocol.message;
 
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -11,7 +12,7 @@ public record ScannedRow(Key key, long writeVersion, byte[] value) implements En
   public void encode(BinaryWriter writer) {
     key.encode(writer);
     writer.writeLong(writeVersion);
-    writer.writeBytes(value);
+    writer.writeBytes(TaggedValues.convertToFormat(value, writer.getFormatVersion()));
   }
 
   public static ScannedRow decode(BinaryReader reader) {

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.storage.state.StoredRow;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -183,15 +184,20 @@ public final class RowCache {
     return row.isAbsent() || row.getValue() != null || hasValue(row);
   }
 
-  /** Writes the value like {@link BinaryWriter#writeNullableBytes}. See {@link #retainValue}. */
+  /** Writes the value like {@link TaggedValues#writeNullableValue}. See {@link #retainValue}. */
   public void encodeValue(CachedRow row, BinaryWriter writer) {
-    if (hasValue(row)) {
+    if (hasValue(row) && writer.getFormatVersion() < FormatRange.VERSION_7) {
+      int start = getValueOffset(row.entryPosition);
+      TaggedValues.writeNullableValue(
+          Arrays.copyOfRange(getSlab(row.entryPosition), start, start + row.getValueLength()),
+          writer);
+    } else if (hasValue(row)) {
       writer.writeBoolean(true);
       writer.writeVarLong(row.getValueLength());
       writer.writeRawBytes(
           getSlab(row.entryPosition), getValueOffset(row.entryPosition), row.getValueLength());
     } else if (row.isAbsent() || row.getValue() != null) {
-      writer.writeNullableBytes(row.getValue());
+      TaggedValues.writeNullableValue(row.getValue(), writer);
     } else {
       throw new InvariantViolationError("the value of key " + row.getKey() + " is not in memory");
     }

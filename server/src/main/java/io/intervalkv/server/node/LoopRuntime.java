@@ -160,6 +160,7 @@ final class LoopRuntime
 
   void updateMap(ClusterMap newMap) {
     map = newMap;
+    storage.getLog().raiseFormatVersion(newMap.getFormat().activeVersion());
     router.updateClusterMap(newMap);
     peerMonitor.updateMap(newMap);
     hostedReplicas.applyMap();

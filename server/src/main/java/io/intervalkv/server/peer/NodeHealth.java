@@ -3,13 +3,14 @@ package io.intervalkv.server.peer;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 
 /**
  * What a node reports to its peers for the choice of leaders. Followers measure the delays too.
  *
  * @param schedulingMicros the mean delay with which a sleeping thread has woken up recently
  * @param longTermSchedulingMicros the same over a longer period
- * @param wakeupCostNanos see {@link WakeupCostEstimator}
+ * @param wakeupCostNanos see {@link WakeupCostEstimator}; 0 if unknown
  * @param storageMicros see {@link LoopHealth#getMeanStorageNanos}
  * @param roundTripMicros the round trip to the nearest peer, without queueing
  * @param utilizationPercent the highest {@link LoopLoad#getUtilization} of its loops
@@ -64,7 +65,9 @@ public record NodeHealth(
   public void encode(BinaryWriter writer) {
     writer.writeVarLong(schedulingMicros);
     writer.writeVarLong(longTermSchedulingMicros);
-    writer.writeVarLong(wakeupCostNanos);
+    if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+      writer.writeVarLong(wakeupCostNanos);
+    }
     writer.writeVarLong(storageMicros);
     writer.writeVarLong(roundTripMicros);
     writer.writeVarLong(utilizationPercent);
@@ -77,7 +80,7 @@ public record NodeHealth(
     return new NodeHealth(
         reader.readVarInt(),
         reader.readVarInt(),
-        reader.readVarInt(),
+        reader.getFormatVersion() >= FormatRange.VERSION_7 ? reader.readVarInt() : 0,
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readVarInt(),

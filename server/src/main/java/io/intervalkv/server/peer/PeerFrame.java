@@ -4,6 +4,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.PromiseStatus;
 import io.intervalkv.raft.AppliedPosition;
@@ -125,7 +126,9 @@ public sealed interface PeerFrame extends Encodable {
       writer.writeVarLong(shardId);
       senderPosition.encode(writer);
       writer.writeVarLong(earliestMicros);
-      writer.writeVarLong(earliestMicros - undisputedMicros);
+      if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+        writer.writeVarLong(earliestMicros - undisputedMicros);
+      }
       RaftMessageCodec.encodeMessage(message, writer);
     }
 
@@ -133,7 +136,9 @@ public sealed interface PeerFrame extends Encodable {
       int shardId = reader.readVarInt();
       DurablePosition position = DurablePosition.decode(reader);
       long earliestMicros = reader.readVarLong();
-      long undisputedMicros = earliestMicros - reader.readVarLong();
+      long undisputedMicros =
+          earliestMicros
+              - (reader.getFormatVersion() >= FormatRange.VERSION_7 ? reader.readVarLong() : 0);
       return new RaftFrame(
           shardId,
           position,

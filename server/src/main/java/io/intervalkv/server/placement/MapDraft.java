@@ -9,6 +9,7 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.FormatRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,6 +74,10 @@ public final class MapDraft {
 
   /** Returns null, or the reason why {@code change} has refused the present list. */
   @Nullable String changeAccessList(UnaryOperator<AccessList> change) {
+    String refusal = format.checkFeature("a grant or a revocation", FormatRange.VERSION_7);
+    if (refusal != null) {
+      return refusal;
+    }
     try {
       AccessList newList = change.apply(accessList);
       isChanged |= !newList.equals(accessList);

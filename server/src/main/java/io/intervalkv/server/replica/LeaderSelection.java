@@ -126,7 +126,9 @@ final class LeaderSelection {
             candidate ->
                 candidate.health.isSaturated()
                     && !candidate.hasFailed(LeaderCriterion.PROBATION_ENDED)
-                    && candidate.health.wakeupCostNanos() <= MAX_SIMILAR_COST_RATIO * bestNanos);
+                    && (bestNanos == 0
+                        || candidate.health.wakeupCostNanos()
+                            <= MAX_SIMILAR_COST_RATIO * bestNanos));
   }
 
   /** One shard gives the compiler of a new process its profile, and leaves it the CPU time. */

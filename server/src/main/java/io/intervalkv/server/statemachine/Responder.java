@@ -2,6 +2,7 @@ package io.intervalkv.server.statemachine;
 
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RestoreRecord;
@@ -20,7 +21,8 @@ public interface Responder {
    * during this call.
    */
   default void sendEncodedReply(Encodable encoder) {
-    sendReply(Reply.decode(new BinaryReader(encoder.encodeToBytes())));
+    int formatVersion = FormatRange.SUPPORTED.maxVersion();
+    sendReply(Reply.decode(new BinaryReader(encoder.encodeToBytes(formatVersion), formatVersion)));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.intervalkv.server.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
@@ -49,13 +50,27 @@ public class FrameFuzzTest {
   void acceptsCorpusInput(String description, String hexInput) {
     byte[] input = HexFormat.of().parseHex(hexInput);
     fuzzerTestOneInput(input);
-    // A malformed input passes the target, so these detect a corpus that a format change outdated.
+    verifyRoundTrip(description, input, FormatRange.SUPPORTED.maxVersion());
+  }
+
+  /** Release 0.3.0 has written these frames. Never change that file. */
+  @ParameterizedTest(name = "{0}")
+  @CsvFileSource(resources = "/fuzz/Frame-format-6.csv", maxCharsPerColumn = -1)
+  void keepsTheEncodingsOfFormat6(String description, String hexInput) {
+    verifyRoundTrip(description, HexFormat.of().parseHex(hexInput), 6);
+  }
+
+  /**
+   * A malformed input passes the target, so this detects a corpus that a format change outdated.
+   */
+  private static void verifyRoundTrip(String description, byte[] input, int formatVersion) {
+    BinaryReader reader = new BinaryReader(input, formatVersion);
     if (description.startsWith("request ")) {
-      assertThat(RequestFrame.decode(new BinaryReader(input)).encodeToBytes()).isEqualTo(input);
+      assertThat(RequestFrame.decode(reader).encodeToBytes(formatVersion)).isEqualTo(input);
     } else if (description.startsWith("reply ")) {
-      assertThat(ReplyFrame.decode(new BinaryReader(input)).encodeToBytes()).isEqualTo(input);
+      assertThat(ReplyFrame.decode(reader).encodeToBytes(formatVersion)).isEqualTo(input);
     } else if (description.startsWith("peer ")) {
-      assertThat(PeerFrame.decode(new BinaryReader(input)).encodeToBytes()).isEqualTo(input);
+      assertThat(PeerFrame.decode(reader).encodeToBytes(formatVersion)).isEqualTo(input);
     }
   }
 }

@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
  * run is destroyed. A run starts after a batch that concerns all groups.
  */
 final class BatchSummary {
+  /** The most groups in a summary of format 6. */
+  private static final int MAX_SINGLE_BATCH_GROUP_COUNT = 96;
+
   /** Stands for a batch that may concern any group. */
   static final BatchSummary UNKNOWN = new BatchSummary(0, new int[0], new int[0]);
 
@@ -28,7 +31,7 @@ final class BatchSummary {
   }
 
   static BatchSummary decode(BinaryReader reader) {
-    // Releases before 0.3.0 stored only this list, for a run of one batch.
+    // Format 6 has only this list, for a run of one batch.
     int[] lastGroupIds = readNumbers(reader, reader.readVarInt());
     if (lastGroupIds.length > 0) {
       return new BatchSummary(1, lastGroupIds, new int[lastGroupIds.length]);
@@ -51,14 +54,17 @@ final class BatchSummary {
   }
 
   void encode(BinaryWriter writer) {
-    writer.writeVarLong(0);
-    writer.writeVarLong(batchCount);
+    boolean isRun = batchCount != 1 || groupIds.length == 0;
+    if (isRun) {
+      writer.writeVarLong(0);
+      writer.writeVarLong(batchCount);
+    }
     writer.writeVarLong(groupIds.length);
     for (int groupId : groupIds) {
       writer.writeVarLong(groupId);
     }
-    for (int age : ages) {
-      writer.writeVarLong(age);
+    for (int index = 0; isRun && index < ages.length; index++) {
+      writer.writeVarLong(ages[index]);
     }
   }
 
@@ -97,13 +103,25 @@ final class BatchSummary {
       isUnknown = true;
     }
 
+    /** Is like {@link #finishBatch}, but ends the run, as format 6 requires. */
+    BatchSummary finishSingleBatch() {
+      isUnknown |= groupIds.length == 0 || groupIds.length > MAX_SINGLE_BATCH_GROUP_COUNT;
+      BatchSummary summary = finishBatch();
+      startRun();
+      return summary;
+    }
+
+    private void startRun() {
+      isUnknown = false;
+      batchCount = 0;
+      groupIds = new int[0];
+      ages = new int[0];
+    }
+
     /** Returns the summary, and starts that of the next batch. */
     BatchSummary finishBatch() {
       if (isUnknown) {
-        isUnknown = false;
-        batchCount = 0;
-        groupIds = new int[0];
-        ages = new int[0];
+        startRun();
         return UNKNOWN;
       }
       BatchSummary summary = new BatchSummary(++batchCount, groupIds, ages.clone());

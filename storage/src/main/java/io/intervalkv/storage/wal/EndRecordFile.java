@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class EndRecordFile {
   static final String NAME = "end";
 
-  private static final FileFormat FORMAT = new FileFormat(0x494B5645, 1, 3); // "IKVE"
+  private static final FileFormat FORMAT = new FileFormat(0x494B5645, 1, 2); // "IKVE"
 
   /**
    * Keeps the file within a sector of 512 bytes. A summary of over 90 groups can exceed it, and a

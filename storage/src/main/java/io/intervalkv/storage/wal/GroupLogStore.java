@@ -2,6 +2,7 @@ package io.intervalkv.storage.wal;
 
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.raft.HardState;
 import io.intervalkv.raft.LogEntry;
@@ -54,7 +55,9 @@ final class GroupLogStore implements RaftLogStore {
     int start = writer.getSize();
     long previousTerm = group.getTerm(entry.index() - 1);
     byte[] payload = entry.payload();
-    if (entry.type() == LogEntry.Type.COMMAND && compressor.findFields(payload, layout)) {
+    if (committer.getFormatVersion() >= FormatRange.VERSION_7
+        && entry.type() == LogEntry.Type.COMMAND
+        && compressor.findFields(payload, layout)) {
       Segment segment = committer.reserveSegment(payload.length);
       LogRecords.writeCompressedEntry(
           writer,

@@ -181,6 +181,11 @@ public final class WriteAheadLog implements AutoCloseable {
     return getOrCreateStore(groupId);
   }
 
+  /** Permits records of the cluster's {@code activeVersion}, instead of the earliest supported. */
+  public void raiseFormatVersion(int activeVersion) {
+    committer.raiseFormatVersion(activeVersion);
+  }
+
   /** Compresses the later commands of a group, until that is removed. */
   public void setPayloadLayout(int groupId, PayloadLayout layout) {
     getOrCreateStore(groupId).setLayout(layout);

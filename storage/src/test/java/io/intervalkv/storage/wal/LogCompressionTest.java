@@ -42,6 +42,21 @@ class LogCompressionTest {
   }
 
   @Test
+  void compressesNothingBeforeFormat7() {
+    scheduler.formatVersion = 6;
+    reopenLog(directory, SETTINGS, 0);
+    List<LogEntry> entries = new ArrayList<>(appendEntries(10, 100 * RECORD_BYTES, 1));
+    long plainBytes = log.getWrittenBytes();
+    log.raiseFormatVersion(7);
+    entries.addAll(appendEntries(10, 100 * RECORD_BYTES, 1));
+
+    assertThat(plainBytes).isGreaterThan(10 * 100 * RECORD_BYTES);
+    assertThat(log.getWrittenBytes() - plainBytes).isLessThan(10 * 100 * RECORD_BYTES / 5);
+    reopenLog(directory, SETTINGS, 0);
+    assertSameEntries(log.takeRecoveredLog(1).entries(), entries);
+  }
+
+  @Test
   void limitsReadsAndRecoveryByTheUncompressedSize() {
     appendEntries(10, 100 * RECORD_BYTES, 1);
     assertThat(readEntries(1, 250 * RECORD_BYTES)).hasSize(2);

@@ -353,6 +353,21 @@ class LogDamageTest {
   }
 
   @Test
+  void encodesTheSummariesOfFormat6AsLists() {
+    BatchSummary.Builder builder = new BatchSummary.Builder();
+    builder.addGroup(3);
+    var _ = builder.finishSingleBatch();
+    builder.addGroup(7);
+    builder.addGroup(9);
+    BinaryWriter writer = new BinaryWriter();
+    builder.finishSingleBatch().encode(writer);
+
+    assertThat(writer.toByteArray()).containsExactly(2, 7, 9);
+    IntStream.range(0, 97).forEach(builder::addGroup);
+    assertThat(builder.finishSingleBatch()).isSameAs(BatchSummary.UNKNOWN);
+  }
+
+  @Test
   void readsAnEndRecordThatFollowsALargerOne() {
     EndRecordFile endFile = new EndRecordFile(new InMemoryDirectory(1));
     endFile.openFile(0, EndRecordFile.EndRecord.UNKNOWN);

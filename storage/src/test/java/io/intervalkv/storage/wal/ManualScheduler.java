@@ -1,5 +1,6 @@
 package io.intervalkv.storage.wal;
 
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.raft.LogPosition;
@@ -40,6 +41,8 @@ final class ManualScheduler implements EventLoop {
   private final List<Map.Entry<Long, Runnable>> timers = new ArrayList<>();
   private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
 
+  int formatVersion = FormatRange.SUPPORTED.maxVersion();
+
   WriteAheadLog openLog(
       StorageDirectory directory,
       LogSettings settings,
@@ -53,8 +56,11 @@ final class ManualScheduler implements EventLoop {
     syncExecutor.tasks.clear();
     backgroundExecutor.tasks.clear();
     // The constant seed is the worst case for the salts.
-    return WriteAheadLog.openLog(
-        directory, settings, host, 42, this, syncExecutor, backgroundExecutor);
+    WriteAheadLog log =
+        WriteAheadLog.openLog(
+            directory, settings, host, 42, this, syncExecutor, backgroundExecutor);
+    log.raiseFormatVersion(formatVersion);
+    return log;
   }
 
   void runLoopTasks() {

@@ -510,6 +510,10 @@ public final class ShardRouter implements ShardRequester {
       Reply reply = frame.reply();
       if (request == null) {
         if (reply instanceof Reply.MapReply mapReply) {
+          if (ownerSeed == OwnedIds.NO_SEED) {
+            // The first map may have come from a node of format 6, which sends no seed.
+            ownerSeed = mapReply.ownerSeed();
+          }
           updateClusterMap(mapReply.map());
         }
         return;

@@ -82,10 +82,11 @@ class NettyTransportTest {
     for (byte[] frame : frames) {
       assertThat(clientFrames.take()).isEqualTo(frame);
     }
+    // The opening has its own write, because the frames wait for the socket's format version.
     assertThat(
             CompletableFuture.supplyAsync(clientLoop::getSocketWriteCount, clientLoop::execute)
                 .join())
-        .isEqualTo(1);
+        .isEqualTo(2);
     int chunkHeaderBytes = WireFormat.HEADER_BYTES + ChunkFormat.PREFIX_BYTES;
     int openingBytes = 18;
     assertThat(clientLoop.getSentBytes())
@@ -223,8 +224,8 @@ class NettyTransportTest {
   void explainsInvalidAndMissingHandshakes() throws Exception {
     assertThat(exchangeBytes("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8)))
         .contains("magic number");
-    assertThat(exchangeBytes(createHandshakeBytes(7, 9)))
-        .contains("versions 7 to 9 are not supported");
+    assertThat(exchangeBytes(createHandshakeBytes(97, 99)))
+        .contains("versions 97 to 99 are not supported");
     assertThat(exchangeBytes(new byte[0])).contains("no handshake within");
   }
 

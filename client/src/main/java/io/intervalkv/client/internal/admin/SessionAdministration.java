@@ -19,6 +19,7 @@ import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.access.AccessLevel;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
@@ -72,13 +73,20 @@ public final class SessionAdministration implements Administration, ToolAccess {
   @Override
   public ClusterMap setGrant(String name, String namespace, AccessLevel level) {
     Request request = new Request.SetGrant(name, namespace, level, Request.Guarded.NO_NONCE);
-    return awaitOperation(result -> sendMapChange(request, "the change of the grant", result));
+    return awaitOperation(result -> sendAccessChange(request, "the change of the grant", result));
   }
 
   @Override
   public ClusterMap setRevoked(String name, boolean isRevoked) {
     Request request = new Request.SetRevocation(name, isRevoked, Request.Guarded.NO_NONCE);
-    return awaitOperation(result -> sendMapChange(request, "the revocation", result));
+    return awaitOperation(result -> sendAccessChange(request, "the revocation", result));
+  }
+
+  private void sendAccessChange(
+      Request request, String description, CompletableFuture<ClusterMap> result) {
+    if (session.checkFormat(description, FormatRange.VERSION_7, result)) {
+      sendMapChange(request, description, result);
+    }
   }
 
   private void sendMapChange(

@@ -12,6 +12,7 @@ import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.FeedSummary;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -197,6 +198,10 @@ public final class SessionFeeds implements ChangeFeeds {
     session.submitOperation(
         result,
         () -> {
+          if (request instanceof Request.ListFeeds
+              && !session.checkFormat("the list of feeds", FormatRange.VERSION_7, result)) {
+            return;
+          }
           List<ShardInfo> shards = session.getRouter().getClusterMap().getDataShards();
           Map<HashRange, R> replies = new TreeMap<>(Comparator.comparingLong(HashRange::start));
           for (ShardInfo shard : shards) {

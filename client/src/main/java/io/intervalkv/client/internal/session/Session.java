@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal.session;
 
+import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.TransactionOptions;
@@ -170,6 +171,15 @@ public final class Session extends SessionLoop {
           "the %s belongs to cluster %016x, but this session is connected to cluster %016x"
               .formatted(description, otherClusterId, clusterId));
     }
+  }
+
+  /** Returns whether the cluster has {@code formatVersion}, and otherwise fails {@code result}. */
+  public boolean checkFormat(String feature, int formatVersion, CompletableFuture<?> result) {
+    String refusal = getRouter().getClusterMap().getFormat().checkFeature(feature, formatVersion);
+    if (refusal != null) {
+      result.completeExceptionally(new DatabaseException(refusal));
+    }
+    return refusal == null;
   }
 
   /** Returns the exception for a request that got no reply. */

@@ -1,10 +1,10 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.protocol.CrcSuffix;
 import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.message.ChangedRow;
 import io.intervalkv.protocol.message.ErrorCode;
+import io.intervalkv.protocol.message.FeedChecksums;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
@@ -209,7 +209,8 @@ final class FeedService {
       return createExpired(request, "it was deleted and created again");
     }
     if (request.sequence() > feed.nextSequence()
-        || (request.sequence() == feed.nextSequence() && request.checksum() != feed.checksum())) {
+        || (request.sequence() == feed.nextSequence()
+            && FeedChecksums.isConflicting(request.checksum(), feed.checksum()))) {
       return createExpired(request, LOST_COMMITS_CAUSE);
     }
     return request.sequence() >= feed.history().getFirstSequence()
@@ -272,16 +273,16 @@ final class FeedService {
         break;
       }
       FeedRecord record = FeedRecord.decodeRow(row.value());
-      if (record.previousChecksum() != checksum) {
+      if (FeedChecksums.isConflicting(checksum, record.previousChecksum())) {
         return createExpired(request, LOST_COMMITS_CAUSE);
       }
-      checksum = CrcSuffix.computeChecksum(row.value());
+      checksum = FeedRecord.computeChecksum(row.value());
       changes.addAll(record.changes());
       watermark = record.watermark();
       sequence++;
     }
     boolean isAtEnd = sequence == feed.nextSequence();
-    if (isAtEnd && checksum != feed.checksum()) {
+    if (isAtEnd && FeedChecksums.isConflicting(checksum, feed.checksum())) {
       return createExpired(request, LOST_COMMITS_CAUSE);
     }
     return new Reply.FeedPage(

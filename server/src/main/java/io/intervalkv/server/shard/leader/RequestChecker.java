@@ -9,7 +9,9 @@ import io.intervalkv.protocol.LimitExceededException;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.FormatState;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.Reply;
@@ -199,6 +201,14 @@ final class RequestChecker {
           if (!TaggedValues.isByteString(value) && !TaggedValues.isCounter(value)) {
             return createInvalid(
                 "the value of key " + access.key() + " has no valid tag or expiry");
+          }
+          if (TaggedValues.isExpiring(value)) {
+            FormatState format = loopContext.getClusterMap().getFormat();
+            String refusal = format.checkFeature("a row that expires", FormatRange.VERSION_7);
+            if (refusal != null) {
+              return createInvalid(refusal);
+            }
+            log.raiseFormatVersion(format.activeVersion());
           }
           Limits.checkLimit(
               "value size in bytes", TaggedValues.getValueBytes(value), Limits.MAX_VALUE_BYTES);

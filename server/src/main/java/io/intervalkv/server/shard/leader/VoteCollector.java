@@ -3,6 +3,7 @@ package io.intervalkv.server.shard.leader;
 import io.intervalkv.protocol.DecisionFunction;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
@@ -49,7 +50,9 @@ final class VoteCollector {
 
   /** Collects the votes of {@code holder} once, if it stays undecided for 1.5 times the mean. */
   void collectVotesIfLate(KeyHolder holder) {
-    if (!(holder instanceof ShardAttempt attempt) || !attempt.tryScheduleCollection()) {
+    if (context.getClusterMap().getFormat().activeVersion() < FormatRange.VERSION_7
+        || !(holder instanceof ShardAttempt attempt)
+        || !attempt.tryScheduleCollection()) {
       return;
     }
     long lateNanos = Math.max(MIN_LATE_NANOS, roundTrip.getMeanUndecidedNanos() * 3 / 2);

@@ -3,7 +3,9 @@ package io.intervalkv.server.shard.replicated;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.protocol.message.FeedChecksums;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,8 +32,10 @@ public record FeedHistory(List<Checkpoint> checkpoints) implements Encodable {
     public void encode(BinaryWriter writer) {
       writer.writeVarLong(elapsedMicros);
       writer.writeVarLong(sequence);
-      writer.writeVarLong(recordBytes);
-      writer.writeInt(checksum);
+      if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+        writer.writeVarLong(recordBytes);
+      }
+      FeedChecksums.writeChecksum(checksum, writer);
       writer.writeVarLong(maxVersion);
     }
 
@@ -39,8 +43,8 @@ public record FeedHistory(List<Checkpoint> checkpoints) implements Encodable {
       return new Checkpoint(
           reader.readVarLong(),
           reader.readVarLong(),
-          reader.readVarLong(),
-          reader.readInt(),
+          reader.getFormatVersion() >= FormatRange.VERSION_7 ? reader.readVarLong() : 0,
+          FeedChecksums.readChecksum(reader),
           reader.readVarLong());
     }
   }

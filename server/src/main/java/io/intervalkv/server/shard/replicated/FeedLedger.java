@@ -4,8 +4,11 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
+import io.intervalkv.protocol.message.FeedChecksums;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,11 +17,13 @@ import org.jspecify.annotations.Nullable;
  * order, so its changes have that order too.
  *
  * <p>A record stays open in the header until it is full, a watermark follows it, or a consumer asks
- * for it. Large records go to blob files, which compactions do not rewrite.
+ * for it. Large records go to blob files, which compactions do not rewrite. In format 6, each log
+ * entry ends its records. All replicas must divide the changes equally.
  */
 public final class FeedLedger {
   private final ShardRecords records;
   private final List<OpenFeed> feeds = new ArrayList<>();
+  private final IntSupplier formatVersion;
 
   /**
    * A feed between two log entries, as the shard's header stores it. Another thread encodes it.
@@ -32,13 +37,18 @@ public final class FeedLedger {
     @Override
     public void encode(BinaryWriter writer) {
       state.encode(writer);
-      writer.writeVarLong(openBytes);
-      writer.writeRawBytes(openChanges, 0, openBytes);
-      writer.writeVarLong(openMaxVersion);
+      if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+        writer.writeVarLong(openBytes);
+        writer.writeRawBytes(openChanges, 0, openBytes);
+        writer.writeVarLong(openMaxVersion);
+      }
     }
 
     static StoredFeed decode(BinaryReader reader) {
       FeedState state = FeedState.decode(reader);
+      if (reader.getFormatVersion() < FormatRange.VERSION_7) {
+        return new StoredFeed(state, new byte[0], 0, 0);
+      }
       byte[] openChanges = reader.readBytes();
       return new StoredFeed(state, openChanges, openChanges.length, reader.readVarLong());
     }
@@ -50,6 +60,10 @@ public final class FeedLedger {
     BinaryWriter changes = new BinaryWriter();
     long maxVersion;
 
+    // Only format 6 uses these.
+    int changeCount;
+    int unencodedBytes;
+
     OpenFeed(FeedState state) {
       this.state = state;
     }
@@ -57,14 +71,21 @@ public final class FeedLedger {
     void addChange(Key key, long version, byte[] source, int valueOffset, int valueLength) {
       FeedRecord.writeChange(changes, key, version, source, valueOffset, valueLength);
       maxVersion = Math.max(maxVersion, version);
-      if (changes.getSize() >= FeedRecord.TARGET_BYTES) {
+      changeCount++;
+      unencodedBytes += key.getEncodedLength() + Long.BYTES + Math.max(valueLength, 0);
+      if ((isChained() ? changes.getSize() : unencodedBytes) >= FeedRecord.TARGET_BYTES) {
         finishRecord();
       }
     }
 
     void finishRecord() {
       if (changes.getSize() > 0) {
-        byte[] row = FeedRecord.encodeRow(state.checksum(), state.watermark(), changes);
+        byte[] row =
+            isChained()
+                ? FeedRecord.encodeRow(state.checksum(), state.watermark(), changes)
+                : FeedRecord.encodeUnchainedRow(state.watermark(), changeCount, changes);
+        changeCount = 0;
+        unencodedBytes = 0;
         records.putRecord(createKey(state, state.nextSequence()), row);
         state = state.addRecord(row, maxVersion);
         // An earlier header may still refer to the old array.
@@ -73,14 +94,19 @@ public final class FeedLedger {
     }
   }
 
-  FeedLedger(ShardRecords records, List<StoredFeed> storedFeeds) {
+  FeedLedger(ShardRecords records, List<StoredFeed> storedFeeds, IntSupplier formatVersion) {
     this.records = records;
+    this.formatVersion = formatVersion;
     for (StoredFeed stored : storedFeeds) {
       OpenFeed feed = new OpenFeed(stored.state);
       feed.changes.writeRawBytes(stored.openChanges, 0, stored.openBytes);
       feed.maxVersion = stored.openMaxVersion;
       feeds.add(feed);
     }
+  }
+
+  private boolean isChained() {
+    return formatVersion.getAsInt() >= FormatRange.VERSION_7;
   }
 
   /** Returns whether there is no feed, and no deleted one has rows left. */
@@ -132,9 +158,13 @@ public final class FeedLedger {
         .forEach(OpenFeed::finishRecord);
   }
 
-  List<StoredFeed> listStoredFeeds() {
+  /** Ends a log entry, and returns the feeds for the shard's header. */
+  List<StoredFeed> finishEntry() {
     if (feeds.isEmpty()) {
       return List.of();
+    }
+    if (!isChained()) {
+      feeds.forEach(OpenFeed::finishRecord);
     }
     List<StoredFeed> storedFeeds = new ArrayList<>(feeds.size());
     for (OpenFeed feed : feeds) {
@@ -150,7 +180,11 @@ public final class FeedLedger {
    * @param maxVersion at or above each row that the shard has installed
    */
   void applySetFeed(ShardCommand.SetFeed command, long feedId, long maxVersion) {
-    finishRecord(command.namespace());
+    if (isChained()) {
+      finishRecord(command.namespace());
+    } else {
+      feeds.forEach(OpenFeed::finishRecord);
+    }
     for (OpenFeed feed : feeds) {
       if (!feed.state.isDeleted() && feed.state.namespace().equals(command.namespace())) {
         feed.state = feed.state.withRetention(command.retentionMicros());
@@ -159,7 +193,7 @@ public final class FeedLedger {
     }
     if (command.retentionMicros() > 0) {
       // After a loss of commits, another feed can get the same id, but not at the same version.
-      int checksum = Long.hashCode(maxVersion);
+      int checksum = isChained() ? Long.hashCode(maxVersion) : FeedChecksums.NO_CHECKSUM;
       FeedHistory history =
           new FeedHistory(List.of(new FeedHistory.Checkpoint(0, 0, 0, checksum, maxVersion)));
       feeds.add(

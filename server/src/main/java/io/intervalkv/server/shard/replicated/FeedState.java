@@ -1,12 +1,13 @@
 package io.intervalkv.server.shard.replicated;
 
-import io.intervalkv.protocol.CrcSuffix;
 import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
+import io.intervalkv.protocol.message.FeedChecksums;
 import io.intervalkv.protocol.message.FeedSummary;
 
 /**
@@ -16,7 +17,8 @@ import io.intervalkv.protocol.message.FeedSummary;
  * @param feedId the index of the log entry that has created the feed
  * @param retentionMicros 0 after the feed's deletion, while some of its rows remain
  * @param deletedSequence the rows before this one are deleted. It follows {@code history} in steps.
- * @param recordBytes the size of all records before {@code nextSequence}, deleted ones included
+ * @param recordBytes the size of all records before {@code nextSequence}, deleted ones included,
+ *     apart from those of format 6
  * @param checksum that of the last {@link FeedRecord}'s row
  * @param maxVersion at or above each change that precedes {@code nextSequence}
  * @param watermark no record from {@code nextSequence} on has a change at or below this version
@@ -80,8 +82,8 @@ public record FeedState(
         history,
         deletedSequence,
         nextSequence + 1,
-        recordBytes + row.length,
-        CrcSuffix.computeChecksum(row),
+        recordBytes + (FeedRecord.isChained(row) ? row.length : 0),
+        FeedRecord.computeChecksum(row),
         Math.max(maxVersion, recordVersion),
         watermark);
   }
@@ -124,8 +126,10 @@ public record FeedState(
     history.encode(writer);
     writer.writeVarLong(deletedSequence);
     writer.writeVarLong(nextSequence);
-    writer.writeVarLong(recordBytes);
-    writer.writeInt(checksum);
+    if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+      writer.writeVarLong(recordBytes);
+    }
+    FeedChecksums.writeChecksum(checksum, writer);
     writer.writeVarLong(maxVersion);
     writer.writeVarLong(watermark);
   }
@@ -138,8 +142,8 @@ public record FeedState(
         FeedHistory.decode(reader),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readInt(),
+        reader.getFormatVersion() >= FormatRange.VERSION_7 ? reader.readVarLong() : 0,
+        FeedChecksums.readChecksum(reader),
         reader.readVarLong(),
         reader.readVarLong());
   }

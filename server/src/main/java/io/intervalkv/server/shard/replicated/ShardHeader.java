@@ -73,8 +73,11 @@ record ShardHeader(
       retentionClock.encode(writer);
     }
     if (!feeds.isEmpty()) {
+      int outerVersion = writer.getFormatVersion();
       writer.writeByte(FEEDS_TAG);
+      writer.setFormatVersion(formatVersion);
       writer.writeList(feeds);
+      writer.setFormatVersion(outerVersion);
     }
     if (nextExpirySequence > 0) {
       writer.writeByte(EXPIRY_INDEX_TAG);
@@ -97,7 +100,11 @@ record ShardHeader(
       int tag = reader.readByte();
       switch (tag) {
         case FORMAT_VERSION_TAG -> formatVersion = reader.readVarInt();
-        case FEEDS_TAG -> feeds = reader.readList(FeedLedger.StoredFeed::decode);
+        case FEEDS_TAG -> {
+          // The section with the format version precedes this one.
+          reader.setFormatVersion(formatVersion);
+          feeds = reader.readList(FeedLedger.StoredFeed::decode);
+        }
         case EXPIRY_INDEX_TAG -> nextExpirySequence = reader.readVarLong();
         case RESTORE_TAG -> restore = RestoreRecord.decode(reader);
         case EARLY_COLLECTION_TAG -> earlyCollection = EarlyCollection.decode(reader);

@@ -1,0 +1,53 @@
+package io.intervalkv.protocol.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.Encodable;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Checks the forms of format 6 for what only format 7 can express. */
+class EarlierFormatTest {
+  private static final Key KEY = Key.of("key");
+  private static final byte[] VALUE = {1, 2, 3};
+
+  @Test
+  void omitsTheExpiryTimeOfARow() {
+    byte[] row = TaggedValues.encodeWithExpiryTime(VALUE, 5);
+    byte[] expectedRow = TaggedValues.encodeByteString(VALUE);
+
+    assertThat(ReadResult.decode(encode(new ReadResult(row, 1, 1, 1))).value())
+        .isEqualTo(expectedRow);
+    assertThat(ScannedRow.decode(encode(new ScannedRow(KEY, 1, row))).value())
+        .isEqualTo(expectedRow);
+    assertThat(ChangedRow.decode(encode(new ChangedRow(KEY, 1, row))).value())
+        .isEqualTo(expectedRow);
+  }
+
+  @Test
+  void refusesAPageThatIsNotFreshForItsWholeRange() {
+    Reply page = new Reply.ScanReply(List.of(), KEY, 1, 1, false, true);
+
+    assertThat(Reply.decode(encode(page)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.WAIT_EXPIRED);
+  }
+
+  @Test
+  void reportsADenialAsAnInvalidRequest() {
+    assertThat(Reply.decode(encode(new Reply.Failure(ErrorCode.PERMISSION_DENIED, "denied"))))
+        .isEqualTo(new Reply.Failure(ErrorCode.INVALID_REQUEST, "denied"));
+  }
+
+  @Test
+  void declaresNoCaller() {
+    assertThat(Request.decode(encode(new Request.DeclareCaller("name"))))
+        .isEqualTo(new Request.UpdateIntents(0, true));
+  }
+
+  private static BinaryReader encode(Encodable message) {
+    return new BinaryReader(message.encodeToBytes(6), 6);
+  }
+}
