@@ -6,6 +6,7 @@ import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.SnapshotTransaction;
+import io.intervalkv.protocol.codec.MalformedDataException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -106,7 +107,13 @@ public final class Backup {
 
   private TransferResult completeBackup(Duration takeoverDelay)
       throws IOException, InterruptedException {
-    Manifest manifest = completeFiles(takeoverDelay);
+    Manifest manifest;
+    try {
+      manifest = completeFiles(takeoverDelay);
+    } catch (IOException | TransferException exception) {
+      discardIfAbandoned(exception);
+      throw exception;
+    }
     SnapshotPins.releasePin(database, getToken(), settings.log());
     discardWork(database, store, settings.log());
     TransferResult result = manifest.createResult();
@@ -128,26 +135,44 @@ public final class Backup {
     deleteWorkObjects(store);
   }
 
-  /** Deletes an incomplete backup, and releases its pin through a session of {@code connector}. */
+  /**
+   * Deletes an incomplete backup, and releases its pin through a session of {@code connector}.
+   * Throws if another process completes the backup first.
+   */
   public static void abandonBackup(
-      Supplier<Database> connector, ObjectStore store, Consumer<String> log) throws IOException {
-    Set<String> names = store.listObjects().keySet();
-    if (names.stream().noneMatch(Backup::isWorkObject)) {
-      throw new TransferException(
-          "there is no incomplete backup: %s does not exist"
-              .formatted(store.describeObject(ObjectStore.WORK_PREFIX)));
+      Supplier<Database> connector, ObjectStore store, Consumer<String> log) {
+    try {
+      BackupAbandonment.abandonBackup(connector, store, log);
+    } catch (IOException exception) {
+      throw TransferException.createIncompleteAbandonment("backup", exception);
     }
-    for (SnapshotToken token : BackupPlan.listPins(store, names)) {
-      SnapshotPins.releasePin(connector, token, log);
-    }
-    if (!names.contains(Manifest.OBJECT_NAME)) {
-      for (String name : names) {
-        if (Manifest.isSegmentName(name) || ChangeLog.isSegmentName(name)) {
-          store.deleteObject(name);
-        }
+  }
+
+  /**
+   * Deletes what this process has stored, and throws, if its backup is abandoned. No other thread
+   * may still store a segment.
+   */
+  void discardIfAbandoned(Exception failure) {
+    try {
+      if (BackupOutcome.isAbandoned(store, plan)) {
+        BackupAbandonment.deleteOwnSegments(store, plan);
+        throw createAbandonedFailure();
       }
+    } catch (IOException | MalformedDataException exception) {
+      failure.addSuppressed(exception);
     }
-    deleteWorkObjects(store);
+  }
+
+  private TransferException createAbandonedFailure() {
+    return new TransferException(
+        "another process has abandoned the backup into %s; if files remain, repeat --abandon"
+            .formatted(store.getLocation()));
+  }
+
+  private void checkNotAbandoned() throws IOException {
+    if (BackupOutcome.isAbandoned(store, plan)) {
+      throw createAbandonedFailure();
+    }
   }
 
   private static BackupPlan selectPlan(
@@ -175,7 +200,7 @@ public final class Backup {
     if (!names.stream().allMatch(Backup::isWorkObject)) {
       throw new TransferException(
           store.getLocation()
-              + (names.stream().anyMatch(Backup::isWorkObject)
+              + (names.stream().anyMatch(name -> isWorkObject(name) || isSegment(name))
                   ? " has an incomplete backup that cannot be continued; discard it with --abandon"
                   : " is not empty"));
     }
@@ -223,6 +248,7 @@ public final class Backup {
   private Manifest completeFiles(Duration takeoverDelay) throws IOException, InterruptedException {
     try {
       if (store.findSize(Manifest.OBJECT_NAME).isEmpty()) {
+        checkNotAbandoned();
         copyFiles(takeoverDelay);
         if (settings.machine().isCoordinator() || settings.isResumeAllowed()) {
           writeManifest();
@@ -247,16 +273,19 @@ public final class Backup {
     Instant time = VersionTimes.convertToTime(getToken().version());
     List<FileSummary> files = shards.stream().map(ShardBackup::getSummary).toList();
     Manifest manifest = new Manifest(plan.snapshotToken(), time.toString(), files);
-    // An --abandon of another process may have deleted segments that this one had stored.
+    // An operator, or --abandon of an earlier release, may have deleted stored segments.
     var _ = SegmentReader.openFiles(store, manifest);
-    var _ = JsonFiles.createObject(store, Manifest.OBJECT_NAME, manifest);
+    BackupOutcome.decideOutcome(store, plan, new BackupOutcome(manifest));
   }
 
   private void waitForManifest() throws IOException, InterruptedException {
     var _ =
         Retries.waitForResult(
             settings,
-            () -> store.findSize(Manifest.OBJECT_NAME).stream().boxed().findAny(),
+            () -> {
+              checkNotAbandoned();
+              return store.findSize(Manifest.OBJECT_NAME).stream().boxed().findAny();
+            },
             () ->
                 TransferException.createUnfinishedRefusal(
                     "the machine with --machine-index 0 has not completed the backup into %s within --retry-seconds %d"
@@ -292,9 +321,14 @@ public final class Backup {
           // The listing of a large backup takes many requests.
           Thread.sleep(Retries.DELAY.plusNanos(System.nanoTime() - listingStartNanos));
         }
-        renewal.renewPinIfDue();
+        runPeriodicTask();
       }
     }
+  }
+
+  private void runPeriodicTask() throws IOException {
+    checkNotAbandoned();
+    renewal.renewPinIfDue();
   }
 
   private boolean adoptSegments() throws IOException {
@@ -315,7 +349,7 @@ public final class Backup {
             .<WorkerPool.StepSequence>map(shard -> () -> shard.copySegment(pageReader, progress))
             .toList(),
         settings.parallelism(),
-        renewal::renewPinIfDue);
+        this::runPeriodicTask);
   }
 
   private String describeCompletion() {
@@ -323,7 +357,7 @@ public final class Backup {
   }
 
   /** Deletes the plan last, so that {@code --resume} can finish this step too. */
-  private static void deleteWorkObjects(ObjectStore store) throws IOException {
+  static void deleteWorkObjects(ObjectStore store) throws IOException {
     for (String name : store.listObjects().keySet()) {
       if (isWorkObject(name) && !name.equals(BackupPlan.OBJECT_NAME)) {
         store.deleteObject(name);
@@ -332,7 +366,11 @@ public final class Backup {
     store.deleteObject(BackupPlan.OBJECT_NAME);
   }
 
-  private static boolean isWorkObject(String name) {
+  static boolean isSegment(String name) {
+    return Manifest.isSegmentName(name) || ChangeLog.isSegmentName(name);
+  }
+
+  static boolean isWorkObject(String name) {
     return name.startsWith(ObjectStore.WORK_PREFIX);
   }
 

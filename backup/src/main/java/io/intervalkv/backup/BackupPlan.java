@@ -4,11 +4,14 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * The snapshot of an incomplete backup, which all of its processes copy.
@@ -19,6 +22,15 @@ record BackupPlan(String snapshotToken, List<String> cursors) {
   static final String OBJECT_NAME = ObjectStore.WORK_PREFIX + "plan.json";
 
   private static final String PIN_PREFIX = ObjectStore.WORK_PREFIX + "pin";
+
+  /** Has the only record of the pin of a backup that release 0.1.0 has left incomplete. */
+  private static final String CHECKPOINT_NAME = ObjectStore.WORK_PREFIX + "checkpoint.json";
+
+  private record Checkpoint(String snapshotToken) {}
+
+  boolean isStored(ObjectStore store) throws IOException {
+    return findPlan(store).equals(Optional.of(this));
+  }
 
   static Optional<BackupPlan> findPlan(ObjectStore store) throws IOException {
     return JsonFiles.findObject(store, OBJECT_NAME, BackupPlan.class);
@@ -59,8 +71,11 @@ record BackupPlan(String snapshotToken, List<String> cursors) {
 
   /** Returns false if a process with the same machine index has joined the backup before. */
   static boolean recordMachine(ObjectStore store, MachineShare machine) throws IOException {
-    return store.createObject(
-        ObjectStore.WORK_PREFIX + "machine-" + machine.machineIndex(), new byte[1]);
+    String name = ObjectStore.WORK_PREFIX + "machine-" + machine.machineIndex();
+    byte[] nonce = UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8);
+    // The store's client may have repeated its own successful request.
+    return store.createObject(name, nonce)
+        || Arrays.equals(store.readRange(name, 0, nonce.length), nonce);
   }
 
   /** Returns a token for the release of each pin that a run has requested. */
@@ -71,6 +86,9 @@ record BackupPlan(String snapshotToken, List<String> cursors) {
       if (name.startsWith(PIN_PREFIX)) {
         JsonFiles.findObject(store, name, SnapshotPins.RequestedPin.class)
             .ifPresent(pin -> tokens.add(pin.createReleaseToken()));
+      } else if (name.equals(CHECKPOINT_NAME)) {
+        JsonFiles.findObject(store, name, Checkpoint.class)
+            .ifPresent(checkpoint -> tokens.add(SnapshotToken.parse(checkpoint.snapshotToken())));
       }
     }
     return tokens;

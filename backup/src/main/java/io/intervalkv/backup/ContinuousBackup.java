@@ -81,8 +81,8 @@ public final class ContinuousBackup {
    * @param pinDuration see {@link Backup#createBackup}
    */
   public void runBackup(Duration pinDuration) throws IOException, InterruptedException {
+    Backup backup = startSnapshot(pinDuration);
     try (WorkerPool pool = new WorkerPool(2)) {
-      Backup backup = startSnapshot(pinDuration);
       SnapshotToken token =
           backup != null
               ? backup.getToken()
@@ -104,6 +104,11 @@ public final class ContinuousBackup {
           "the backup cannot continue: %s. It keeps the times that it covers; start another one in an empty location"
               .formatted(exception.getMessage()),
           exception);
+    } catch (IOException | TransferException exception) {
+      if (backup != null && !isRestorable) {
+        backup.discardIfAbandoned(exception);
+      }
+      throw exception;
     }
   }
 

@@ -12,10 +12,11 @@ public interface ObjectStore extends AutoCloseable {
 
   /**
    * @param location a directory, or a URL as described at {@link S3Store#openBucket}
+   * @param settings determine for how long a failed request to a bucket is repeated
    */
-  static ObjectStore openStore(String location) {
+  static ObjectStore openStore(String location, TransferSettings settings) {
     if (location.startsWith(S3Store.URL_PREFIX)) {
-      return S3Store.openBucket(location);
+      return S3Store.openBucket(location, new S3Requests(settings, S3Requests.STALL_TIMEOUT));
     }
     if (location.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")) {
       throw new IllegalArgumentException(
@@ -42,7 +43,8 @@ public interface ObjectStore extends AutoCloseable {
   /**
    * Stores the first {@code length} bytes of {@code content} as an object, atomically and durably.
    *
-   * @return false if the object exists already, in which case it is unchanged
+   * @return false if the object exists already, in which case it is unchanged. After a lost reply,
+   *     it may be the object of this call.
    */
   boolean createObject(String name, byte[] content, int length) throws IOException;
 

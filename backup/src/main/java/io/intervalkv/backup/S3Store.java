@@ -1,7 +1,9 @@
 package io.intervalkv.backup;
 
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.HashMap;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +19,17 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.BinaryUtils;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Stores objects under one prefix of a bucket in S3-compatible storage. */
 final class S3Store implements ObjectStore {
@@ -29,12 +38,18 @@ final class S3Store implements ObjectStore {
   private static final Pattern URL_PATTERN =
       Pattern.compile("s3://(?<bucket>[\\w.-]+)(?:/(?<prefix>[^?]*?)/?)?(?:\\?(?<query>.*))?");
 
+  /** The completion of another process deletes all work objects, and so can disturb one probe. */
+  private static final int MAX_PROBE_COUNT = 3;
+
   private final S3Client client;
+  private final S3Requests requests;
   private final String bucket;
   private final String prefix;
+  private boolean isServerChecked;
 
-  private S3Store(S3Client client, String bucket, String prefix) {
+  private S3Store(S3Client client, S3Requests requests, String bucket, String prefix) {
     this.client = client;
+    this.requests = requests;
     this.bucket = bucket;
     this.prefix = prefix;
   }
@@ -44,7 +59,7 @@ final class S3Store implements ObjectStore {
    *
    * @param url {@code s3://BUCKET/PREFIX}, optionally with {@code ?endpoint=URL&region=NAME}
    */
-  static S3Store openBucket(String url) {
+  static S3Store openBucket(String url, S3Requests requests) {
     Matcher matcher = URL_PATTERN.matcher(url);
     if (!matcher.matches()) {
       throw new IllegalArgumentException("expected a URL of the form s3://BUCKET/PREFIX");
@@ -70,7 +85,7 @@ final class S3Store implements ObjectStore {
     String prefix = Objects.requireNonNullElse(matcher.group("prefix"), "");
     try {
       return new S3Store(
-          builder.build(), matcher.group("bucket"), prefix.isEmpty() ? "" : prefix + "/");
+          builder.build(), requests, matcher.group("bucket"), prefix.isEmpty() ? "" : prefix + "/");
     } catch (SdkException exception) {
       throw new TransferException(
           "cannot open %s: %s".formatted(url, exception.getMessage()), exception);
@@ -106,32 +121,43 @@ final class S3Store implements ObjectStore {
 
   @Override
   public Map<String, Long> listObjects() throws IOException {
-    Map<String, Long> sizesByName = new HashMap<>();
-    try {
-      client
-          .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix))
-          .contents()
-          .stream()
-          // Consoles and some servers store a directory as an empty object.
-          .filter(object -> !object.key().endsWith("/"))
-          .forEach(
-              object -> sizesByName.put(object.key().substring(prefix.length()), object.size()));
-    } catch (SdkException exception) {
-      throw convertException("list", "", exception);
-    }
-    return sizesByName;
+    return listObjects("");
+  }
+
+  private Map<String, Long> listObjects(String namePrefix) throws IOException {
+    return requests.sendRequest(
+        "list " + describeObject(namePrefix),
+        reportProgress -> {
+          Map<String, Long> sizesByName = new HashMap<>();
+          for (S3Object object :
+              client
+                  .listObjectsV2Paginator(
+                      request -> request.bucket(bucket).prefix(prefix + namePrefix))
+                  .contents()) {
+            reportProgress.run();
+            // Consoles and some servers store a directory as an empty object.
+            if (!object.key().endsWith("/") && object.key().startsWith(prefix)) {
+              sizesByName.put(object.key().substring(prefix.length()), object.size());
+            }
+          }
+          return sizesByName;
+        });
   }
 
   @Override
   public OptionalLong findSize(String name) throws IOException {
-    try {
-      return OptionalLong.of(
-          client.headObject(request -> request.bucket(bucket).key(prefix + name)).contentLength());
-    } catch (NoSuchKeyException _) {
-      return OptionalLong.empty();
-    } catch (SdkException exception) {
-      throw convertException("read", name, exception);
-    }
+    return requests.sendRequest(
+        "read " + describeObject(name),
+        _ -> {
+          try {
+            return OptionalLong.of(
+                client
+                    .headObject(request -> request.bucket(bucket).key(prefix + name))
+                    .contentLength());
+          } catch (NoSuchKeyException _) {
+            return OptionalLong.empty();
+          }
+        });
   }
 
   @Override
@@ -140,44 +166,81 @@ final class S3Store implements ObjectStore {
       return new byte[0];
     }
     String range = "bytes=" + offset + "-" + (offset + length - 1);
-    try {
-      return client
-          .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name).range(range))
-          .asByteArrayUnsafe();
-    } catch (SdkException exception) {
-      throw convertException("read", name, exception);
-    }
+    return requests.sendRequest(
+        "read " + describeObject(name),
+        reportProgress ->
+            client.getObject(
+                request -> request.bucket(bucket).key(prefix + name).range(range),
+                (response, body) ->
+                    ResponseTransformer.<GetObjectResponse>toBytes()
+                        .transform(
+                            response,
+                            AbortableInputStream.create(
+                                new ProgressStream(body, reportProgress), body))
+                        .asByteArrayUnsafe()));
   }
 
   @Override
   public boolean createObject(String name, byte[] content, int length) throws IOException {
-    try {
-      client.putObject(
-          request -> request.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
-          RequestBody.fromContentProvider(
-              () -> new ByteArrayInputStream(content, 0, length),
-              length,
-              "application/octet-stream"));
-      return true;
-    } catch (SdkException exception) {
-      // With a conflict, a concurrent request is creating the object.
-      if (exception instanceof S3Exception refusal
-          && (refusal.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED
-              || refusal.statusCode() == HttpURLConnection.HTTP_CONFLICT)
-          && findSize(name).isPresent()) {
-        return false;
+    checkServer();
+    return putObject(name, content, length);
+  }
+
+  /** Before the first write, checks what the atomicity of a backup requires of the server. */
+  private synchronized void checkServer() throws IOException {
+    for (int probeCount = 1; !isServerChecked; probeCount++) {
+      String name = WORK_PREFIX + "probe-" + UUID.randomUUID();
+      var _ = putObject(name, new byte[1], 1);
+      boolean isReplaced = putObject(name, new byte[1], 1);
+      boolean isListed = listObjects(name).containsKey(name);
+      deleteObject(name);
+      isServerChecked = !isReplaced && isListed;
+      if (!isServerChecked && probeCount == MAX_PROBE_COUNT) {
+        throw new TransferException(
+            "%s cannot hold a backup: its server %s"
+                .formatted(
+                    getLocation(),
+                    isReplaced
+                        ? "ignores If-None-Match, and so replaces existing objects"
+                        : "does not list a new object; use a prefix without //, /./ and /../"));
       }
-      throw convertException("write", name, exception);
     }
+  }
+
+  private boolean putObject(String name, byte[] content, int length) throws IOException {
+    // A bucket with a default Object Lock retention requires a checksum. All servers accept this
+    // one.
+    String md5 =
+        BinaryUtils.toBase64(Md5Utils.computeMD5Hash(new ByteArrayInputStream(content, 0, length)));
+    return requests.sendRequest(
+        "write " + describeObject(name),
+        reportProgress -> {
+          try {
+            client.putObject(
+                request ->
+                    request.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5),
+                RequestBody.fromContentProvider(
+                    () ->
+                        new ProgressStream(
+                            new ByteArrayInputStream(content, 0, length), reportProgress),
+                    length,
+                    "application/octet-stream"));
+            return true;
+          } catch (S3Exception exception) {
+            if (exception.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
+              return false;
+            }
+            throw exception;
+          }
+        });
   }
 
   @Override
   public void deleteObject(String name) throws IOException {
-    try {
-      client.deleteObject(request -> request.bucket(bucket).key(prefix + name));
-    } catch (SdkException exception) {
-      throw convertException("delete", name, exception);
-    }
+    var _ =
+        requests.sendRequest(
+            "delete " + describeObject(name),
+            _ -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
   }
 
   @Override
@@ -185,8 +248,18 @@ final class S3Store implements ObjectStore {
     client.close();
   }
 
-  private IOException convertException(String action, String name, SdkException cause) {
-    return new IOException(
-        "cannot %s %s: %s".formatted(action, describeObject(name), cause.getMessage()), cause);
+  private static final class ProgressStream extends FilterInputStream {
+    private final Runnable progressHandler;
+
+    ProgressStream(InputStream source, Runnable progressHandler) {
+      super(source);
+      this.progressHandler = progressHandler;
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      progressHandler.run();
+      return super.read(buffer, offset, length);
+    }
   }
 }

@@ -110,18 +110,13 @@ class S3StoreTest extends StoreContract {
 
   @Override
   ObjectStore openStore() {
-    return ObjectStore.openStore(url);
-  }
-
-  /** The server decides these races, and each takes about 8 s. */
-  @Override
-  int getRaceCount() {
-    return 2;
+    return ObjectStore.openStore(url, STARTING);
   }
 
   @Test
   void namesAnAbsentBucket() {
-    try (ObjectStore store = ObjectStore.openStore("s3://absent/backup?endpoint=" + endpoint)) {
+    try (ObjectStore store =
+        ObjectStore.openStore("s3://absent/backup?endpoint=" + endpoint, STARTING)) {
       assertThatThrownBy(() -> Backup.createBackup(database, store, TIMEOUT, STARTING))
           .hasMessageContainingAll("s3://absent/backup", "bucket does not exist");
     }
@@ -138,7 +133,7 @@ class S3StoreTest extends StoreContract {
             "s3://bucket?endpoint=host",
             "s3://bucket?region=",
             "gs://bucket")) {
-      assertThatThrownBy(() -> ObjectStore.openStore(invalid))
+      assertThatThrownBy(() -> ObjectStore.openStore(invalid, STARTING))
           .isInstanceOf(IllegalArgumentException.class)
           .hasMessageNotContaining("hidden");
     }

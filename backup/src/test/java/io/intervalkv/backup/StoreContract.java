@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -48,20 +49,25 @@ abstract class StoreContract extends ClusterFixture {
     }
   }
 
-  int getRaceCount() {
-    return 50;
-  }
-
+  /** The races overlap, because a server can delay the losers of each for seconds. */
   @Test
   void createsAnObjectOnlyOnceAmongConcurrentWriters() throws Exception {
     try (ObjectStore store = openStore();
         ExecutorService executor = Executors.newCachedThreadPool()) {
-      for (int index = 0; index < getRaceCount(); index++) {
+      store.createObject("first", new byte[1]);
+      List<Future<List<Future<Boolean>>>> races = new ArrayList<>();
+      for (int index = 0; index < 50; index++) {
         String name = "object" + index;
-        Callable<Boolean> writer = () -> store.createObject(name, new byte[1]);
-        assertThat(executor.invokeAll(Collections.nCopies(8, writer)))
-            .filteredOn(Future::resultNow)
-            .hasSize(1);
+        CyclicBarrier barrier = new CyclicBarrier(8);
+        Callable<Boolean> writer =
+            () -> {
+              barrier.await();
+              return store.createObject(name, new byte[1]);
+            };
+        races.add(executor.submit(() -> executor.invokeAll(Collections.nCopies(8, writer))));
+      }
+      for (Future<List<Future<Boolean>>> race : races) {
+        assertThat(race.get()).filteredOn(Future::resultNow).hasSize(1);
       }
     }
   }

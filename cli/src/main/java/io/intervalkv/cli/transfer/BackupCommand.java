@@ -8,7 +8,6 @@ import io.intervalkv.backup.TransferSettings;
 import io.intervalkv.client.Database;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,7 +38,7 @@ public final class BackupCommand extends CopyCommand {
   TransferResult copyRows(Database database, Duration pinDuration, TransferSettings settings)
       throws IOException, InterruptedException {
     TransferSettings sharedSettings = settings.withMachine(machine.createShare());
-    try (ObjectStore store = ObjectStore.openStore(location)) {
+    try (ObjectStore store = ObjectStore.openStore(location, settings)) {
       if (continuous.isContinuous) {
         continuous.runBackup(
             new ContinuousBackup(database, store, sharedSettings),
@@ -52,9 +51,9 @@ public final class BackupCommand extends CopyCommand {
   }
 
   @Override
-  void abandonCopy(Supplier<Database> connector, Consumer<String> log) throws IOException {
-    try (ObjectStore store = ObjectStore.openStore(location)) {
-      Backup.abandonBackup(connector, store, log);
+  void abandonCopy(Supplier<Database> connector, TransferSettings settings) {
+    try (ObjectStore store = ObjectStore.openStore(location, settings)) {
+      Backup.abandonBackup(connector, store, settings.log());
     }
   }
 }

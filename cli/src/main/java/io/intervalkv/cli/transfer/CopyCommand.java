@@ -7,7 +7,6 @@ import io.intervalkv.protocol.ArgumentChecks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,14 +25,15 @@ abstract class CopyCommand implements Callable<Integer> {
       Database database, Duration pinDuration, TransferSettings settings)
       throws IOException, InterruptedException;
 
-  abstract void abandonCopy(Supplier<Database> connector, Consumer<String> log) throws IOException;
+  abstract void abandonCopy(Supplier<Database> connector, TransferSettings settings)
+      throws IOException;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     TransferSettings settings = options.createSettings(/* isVerificationOnly= */ false);
     ArgumentChecks.checkRange("--pin-seconds", pinSeconds, 10, 86_400);
     if (options.isAbandoned) {
-      abandonCopy(options.clientOptions::connect, settings.log());
+      abandonCopy(options.clientOptions::connect, settings);
       return options.printAbandoned();
     }
     try (Database database = options.clientOptions.connect()) {

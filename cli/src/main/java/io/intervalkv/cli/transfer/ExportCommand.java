@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +79,8 @@ public final class ExportCommand extends CopyCommand {
         partitions.stream()
             .map(partition -> ByteBuffer.wrap(Key.of(partition).getPartition()))
             .collect(Collectors.toSet());
-    try (ObjectStore store = ObjectStore.openStore(location)) {
+    TransferSettings settings = options.createSettings(/* isVerificationOnly= */ false);
+    try (ObjectStore store = ObjectStore.openStore(location, settings)) {
       return BackupExport.exportRows(
           source.createSource(store),
           file,
@@ -88,7 +88,7 @@ public final class ExportCommand extends CopyCommand {
               (namespaces.isEmpty() || namespaces.contains(key.getNamespace()))
                   && (partitions.isEmpty()
                       || partitionKeys.contains(ByteBuffer.wrap(key.getPartition()))),
-          options.createSettings(/* isVerificationOnly= */ false));
+          settings);
     }
   }
 
@@ -99,7 +99,7 @@ public final class ExportCommand extends CopyCommand {
   }
 
   @Override
-  void abandonCopy(Supplier<Database> connector, Consumer<String> log) throws IOException {
-    Export.abandonExport(connector, file, log);
+  void abandonCopy(Supplier<Database> connector, TransferSettings settings) throws IOException {
+    Export.abandonExport(connector, file, settings.log());
   }
 }

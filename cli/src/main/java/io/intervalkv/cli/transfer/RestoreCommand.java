@@ -35,7 +35,7 @@ public final class RestoreCommand extends WriteJobCommand {
     if (machine.createShare().machineCount() > 1) {
       throw new IllegalArgumentException("--verify-only excludes --machine-count");
     }
-    try (ObjectStore store = ObjectStore.openStore(location)) {
+    try (ObjectStore store = ObjectStore.openStore(location, settings)) {
       return BackupReader.verifyBackup(source.createSource(store), settings);
     }
   }
@@ -44,7 +44,7 @@ public final class RestoreCommand extends WriteJobCommand {
   TransferResult writeRows(Database database, TransferSettings settings)
       throws IOException, InterruptedException {
     TransferSettings sharedSettings = settings.withMachine(machine.createShare());
-    try (ObjectStore store = ObjectStore.openStore(location)) {
+    try (ObjectStore store = ObjectStore.openStore(location, settings)) {
       return Restore.restoreBackup(database, source.createSource(store), sharedSettings);
     }
   }

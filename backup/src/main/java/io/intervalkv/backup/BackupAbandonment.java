@@ -1,0 +1,140 @@
+package io.intervalkv.backup;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.protocol.codec.MalformedDataException;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Deletes an incomplete backup, beside processes that write, complete or also delete it. */
+final class BackupAbandonment {
+  /** Less than a new process needs to start and complete another backup in the same location. */
+  private static final long MAX_READ_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final ObjectStore store;
+
+  /** Empty if only objects of a backup without a usable plan remain. */
+  private final Optional<BackupPlan> plan;
+
+  private long checkNanos = System.nanoTime() - MAX_READ_AGE_NANOS;
+  private long maxCheckAgeNanos = MAX_READ_AGE_NANOS;
+
+  private BackupAbandonment(ObjectStore store) throws IOException {
+    this.store = store;
+    this.plan = findUndamagedPlan(store);
+  }
+
+  /** See {@link Backup#abandonBackup}. */
+  static void abandonBackup(Supplier<Database> connector, ObjectStore store, Consumer<String> log)
+      throws IOException {
+    BackupAbandonment abandonment = new BackupAbandonment(store);
+    if (abandonment.plan.isPresent()) {
+      BackupOutcome.decideOutcome(store, abandonment.plan.get(), BackupOutcome.ABANDONED);
+    }
+    Set<String> names = store.listObjects().keySet();
+    List<SnapshotToken> tokens = BackupPlan.listPins(store, names);
+    boolean isComplete = abandonment.hasManifest();
+    if (!isComplete) {
+      abandonment.checkOwnership();
+    }
+    tokens.forEach(token -> SnapshotPins.releasePin(connector, token, log));
+    if (isComplete) {
+      Backup.deleteWorkObjects(store);
+      throw abandonment.createCompleteRefusal();
+    }
+    abandonment.deleteObjects(names);
+  }
+
+  /**
+   * Deletes the segments that a process of an abandoned backup has stored after the abandonment. It
+   * keeps those of a later backup in the same location.
+   */
+  static void deleteOwnSegments(ObjectStore store, BackupPlan plan) throws IOException {
+    for (Map.Entry<String, Long> object : store.listObjects().entrySet()) {
+      String name = object.getKey();
+      long readNanos = System.nanoTime();
+      try {
+        if (Backup.isSegment(name)
+            && BlockFormat.readTrailer(store, name, object.getValue())
+                .trailer()
+                .snapshotToken()
+                .equals(plan.snapshotToken())
+            && System.nanoTime() - readNanos < MAX_READ_AGE_NANOS) {
+          store.deleteObject(name);
+        }
+      } catch (IOException | MalformedDataException exception) {
+        // The abandonment may have deleted it since the listing.
+        if (store.findSize(name).equals(OptionalLong.of(object.getValue()))) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  /** No process can complete a backup whose plan is damaged. */
+  private static Optional<BackupPlan> findUndamagedPlan(ObjectStore store) throws IOException {
+    try {
+      return BackupPlan.findPlan(store);
+    } catch (TransferException _) {
+      return Optional.empty();
+    }
+  }
+
+  private void deleteObjects(Set<String> names) throws IOException {
+    List<String> orderedNames =
+        names.stream()
+            .filter(name -> Backup.isSegment(name) || Backup.isWorkObject(name))
+            .sorted(
+                Comparator.comparing((String name) -> name.startsWith(BackupOutcome.NAME_PREFIX))
+                    .thenComparing(BackupPlan.OBJECT_NAME::equals))
+            .toList();
+    if (orderedNames.isEmpty() && plan.isEmpty()) {
+      throw new TransferException(
+          "there is no incomplete backup: %s does not exist"
+              .formatted(store.describeObject(ObjectStore.WORK_PREFIX)));
+    }
+    for (String name : orderedNames) {
+      checkOwnership();
+      store.deleteObject(name);
+    }
+  }
+
+  /**
+   * Throws if a later backup uses the location, and so the same names. That takes a second
+   * abandonment during a pause of this process, which the age of the last check reveals.
+   */
+  private void checkOwnership() throws IOException {
+    for (int checkCount = 0; System.nanoTime() - checkNanos >= maxCheckAgeNanos; checkCount++) {
+      // A slow store needs longer for one check.
+      maxCheckAgeNanos = checkCount < 2 ? maxCheckAgeNanos : 2 * maxCheckAgeNanos;
+      checkNanos = System.nanoTime();
+      Optional<BackupPlan> storedPlan = findUndamagedPlan(store);
+      if (storedPlan.isPresent() && !storedPlan.equals(plan)) {
+        throw new TransferException(
+            "another process has started a backup into %s, which was kept"
+                .formatted(store.getLocation()));
+      }
+      if (hasManifest()) {
+        throw createCompleteRefusal();
+      }
+    }
+  }
+
+  private boolean hasManifest() throws IOException {
+    return store.findSize(Manifest.OBJECT_NAME).isPresent();
+  }
+
+  private TransferException createCompleteRefusal() {
+    return new TransferException(
+        "there is no incomplete backup: %s holds a complete one, which was kept"
+            .formatted(store.getLocation()));
+  }
+}

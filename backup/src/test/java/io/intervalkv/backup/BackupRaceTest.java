@@ -1,0 +1,299 @@
+package io.intervalkv.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.intervalkv.client.Database;
+import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.protocol.Key;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Processes that complete and abandon one backup, in random orders of their store calls. */
+class BackupRaceTest extends ClusterFixture {
+  private static final int SEED_COUNT = Integer.getInteger("backupSeedCount", 200);
+  private static final TransferSettings SERIAL =
+      new TransferSettings(1, 1e9, 1e9, true, TIMEOUT, _ -> {});
+
+  /** A session that an abandonment may close. */
+  private final Database sharedSession =
+      createProxy(
+          Database.class,
+          (method, arguments) ->
+              method.getName().equals("close") ? true : method.invoke(database, arguments));
+
+  private enum Fault {
+    NONE,
+    LOST_REPLY,
+    CRASH
+  }
+
+  /**
+   * A store call that waits for its {@code fault}. One that has it already marks the end of its
+   * process.
+   */
+  private record Step(int processIndex, CompletableFuture<Fault> fault) {}
+
+  @BeforeEach
+  void writeRows() {
+    writeCounters(database, Map.of(Key.of("a"), 1L, Key.of("b"), 2L, Key.of("c"), 3L));
+  }
+
+  @Test
+  void keepsEachCompleteBackupAndRemovesEachOtherOne() throws Exception {
+    int completeCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try {
+        completeCount += runRace(new SplittableRandom(seed)) ? 1 : 0;
+      } catch (AssertionError | TransferException failure) {
+        throw new AssertionError("seed=" + seed, failure);
+      }
+    }
+    assertThat(completeCount).isBetween(1, SEED_COUNT - 1);
+  }
+
+  @Test
+  void completesNoBackupAfterTheListingOfAnAbandonment() throws Exception {
+    ObjectStore store = new MemoryStore();
+    Backup backup = Backup.startBackup(database, store, TIMEOUT, () -> {}, SERIAL);
+    ObjectStore pausedStore =
+        observeStore(
+            store,
+            "listObjects",
+            () -> assertThatThrownBy(backup::completeBackup).hasMessageContaining("abandoned"));
+
+    Backup.abandonBackup(() -> sharedSession, pausedStore, _ -> {});
+
+    assertThat(store.listObjects()).isEmpty();
+  }
+
+  @Test
+  void deletesNoSegmentOfALaterBackupAfterAPause() throws Exception {
+    ObjectStore store = new MemoryStore();
+    BackupPlan.createPlan(database, store, TIMEOUT, SERIAL);
+    for (int fileIndex = 0; fileIndex < 3; fileIndex++) {
+      store.createObject(Manifest.formatSegmentName(fileIndex, 0), new byte[1]);
+    }
+    ObjectStore pausedStore =
+        observeStore(
+            store,
+            "deleteObject",
+            () ->
+                assertThatCode(
+                        () -> {
+                          Backup.abandonBackup(() -> sharedSession, store, _ -> {});
+                          Backup.createBackup(database, store, TIMEOUT, STARTING);
+                          Thread.sleep(1000);
+                        })
+                    .doesNotThrowAnyException());
+
+    assertThatThrownBy(() -> Backup.abandonBackup(() -> sharedSession, pausedStore, _ -> {}))
+        .hasMessageContaining("holds a complete one, which was kept");
+    assertThat(BackupReader.verifyBackup(new BackupSource(store), SERIAL).rowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void abandonsSegmentsWithoutAPlan() throws Exception {
+    ObjectStore store = new MemoryStore();
+    store.createObject(Manifest.formatSegmentName(1, 4096), new byte[1]);
+    assertThatThrownBy(() -> Backup.createBackup(database, store, TIMEOUT, STARTING))
+        .hasMessageContaining("--abandon");
+
+    Backup.abandonBackup(() -> sharedSession, store, _ -> {});
+
+    assertThat(store.listObjects()).isEmpty();
+  }
+
+  @Test
+  void releasesThePinInACheckpointOfAnEarlierRelease() throws Exception {
+    ObjectStore store = new MemoryStore();
+    PinnedSnapshot snapshot = database.pinSnapshot(TIMEOUT);
+    JsonFiles.createObject(
+        store,
+        ObjectStore.WORK_PREFIX + "checkpoint.json",
+        new WorkDirectory.Checkpoint(snapshot.getToken().toString(), "all", List.of()));
+
+    Backup.abandonBackup(() -> sharedSession, store, _ -> {});
+
+    assertThat(database.getAdministration().getClusterStatus().pins()).isEmpty();
+  }
+
+  @Test
+  void recordsAMachineOnceAlthoughTheReplyIsLost() throws IOException {
+    ObjectStore store =
+        interceptStore(new MemoryStore(), fault -> fault.complete(Fault.LOST_REPLY));
+
+    assertThat(BackupPlan.recordMachine(store, new MachineShare(2, 1))).isTrue();
+    assertThat(BackupPlan.recordMachine(store, new MachineShare(2, 1))).isFalse();
+  }
+
+  /** Returns whether the backup is complete. */
+  private boolean runRace(SplittableRandom random) throws Exception {
+    ObjectStore store = new MemoryStore();
+    BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
+    AtomicBoolean isScheduled = new AtomicBoolean();
+    int backupCount = random.nextInt(1, 3);
+    int processCount = backupCount + random.nextInt(1, 3);
+    List<Callable<?>> processes = new ArrayList<>();
+    for (int index = 0; index < processCount; index++) {
+      int processIndex = index;
+      ObjectStore view =
+          interceptStore(
+              store,
+              fault -> {
+                var _ =
+                    isScheduled.get()
+                        ? steps.add(new Step(processIndex, fault))
+                        : fault.complete(Fault.NONE);
+              });
+      processes.add(
+          index < backupCount
+              ? Backup.startBackup(database, view, TIMEOUT, () -> {}, SERIAL)::completeBackup
+              : Executors.callable(() -> Backup.abandonBackup(() -> sharedSession, view, _ -> {})));
+    }
+    isScheduled.set(true);
+    List<Future<?>> runs = new ArrayList<>();
+    boolean hadManifest;
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Callable<?> process : processes) {
+        Step end = new Step(runs.size(), CompletableFuture.completedFuture(Fault.NONE));
+        runs.add(
+            executor.submit(
+                () -> {
+                  try {
+                    return process.call();
+                  } finally {
+                    steps.add(end);
+                  }
+                }));
+      }
+      hadManifest = runSteps(random, steps, processCount, store);
+    }
+    boolean isComplete =
+        hadManifest || runs.subList(0, backupCount).stream().anyMatch(BackupRaceTest::isSuccess);
+    boolean isAbandoned =
+        runs.subList(backupCount, processCount).stream().anyMatch(BackupRaceTest::isSuccess);
+    assertThat(runs)
+        .filteredOn(run -> !isSuccess(run))
+        .map(Future::exceptionNow)
+        .allMatch(
+            failure -> failure instanceof TransferException || failure instanceof IOException);
+    return checkFinalState(store, isComplete, isAbandoned);
+  }
+
+  /** Runs one process at a time, and returns whether the store ever had a manifest. */
+  private static boolean runSteps(
+      SplittableRandom random, BlockingQueue<Step> steps, int processCount, ObjectStore store)
+      throws InterruptedException, IOException {
+    List<Step> pendingSteps = new ArrayList<>();
+    for (int count = 0; count < processCount; count++) {
+      pendingSteps.add(steps.take());
+    }
+    boolean[] isCrashed = new boolean[processCount];
+    boolean hadManifest = false;
+    int switchDivisor = 2 << random.nextInt(4);
+    int processIndex = 0;
+    for (int runningCount = processCount; runningCount > 0; ) {
+      int selectedIndex = processIndex;
+      Step step =
+          pendingSteps.stream()
+              .filter(pending -> pending.processIndex == selectedIndex)
+              .findFirst()
+              .orElse(null);
+      if (step != null) {
+        pendingSteps.remove(step);
+        isCrashed[processIndex] |= random.nextInt(80) == 0;
+        Fault fault = random.nextInt(4) == 0 ? Fault.LOST_REPLY : Fault.NONE;
+        step.fault.complete(isCrashed[processIndex] ? Fault.CRASH : fault);
+      }
+      if (step != null || pendingSteps.isEmpty()) {
+        // After a delay of 2 s, a process has a second thread, and a step may have no successor.
+        Step nextStep = steps.poll(1, TimeUnit.SECONDS);
+        if (nextStep != null && nextStep.fault.isDone()) {
+          runningCount--;
+        } else if (nextStep != null) {
+          pendingSteps.add(nextStep);
+        }
+      }
+      hadManifest |= store.findSize(Manifest.OBJECT_NAME).isPresent();
+      if (step == null || random.nextInt(switchDivisor) == 0) {
+        processIndex = random.nextInt(processCount);
+      }
+    }
+    return hadManifest;
+  }
+
+  /** One more abandonment must remove all that is not part of a complete backup. */
+  private boolean checkFinalState(ObjectStore store, boolean isComplete, boolean isAbandoned)
+      throws IOException, InterruptedException {
+    try {
+      Backup.abandonBackup(() -> sharedSession, store, _ -> {});
+    } catch (TransferException refusal) {
+      assertThat(refusal).hasMessageContaining("there is no incomplete backup");
+    }
+    assertThat(database.getAdministration().getClusterStatus().pins()).isEmpty();
+    if (!isComplete && store.findSize(Manifest.OBJECT_NAME).isEmpty()) {
+      assertThat(store.listObjects()).isEmpty();
+      return false;
+    }
+    assertThat(BackupReader.verifyBackup(new BackupSource(store), SERIAL).rowCount()).isEqualTo(3);
+    assertThat(store.listObjects().keySet()).noneMatch(Backup::isWorkObject);
+    assertThat(isAbandoned).isFalse();
+    return true;
+  }
+
+  private static boolean isSuccess(Future<?> run) {
+    return run.state() == Future.State.SUCCESS;
+  }
+
+  /** Before each request, waits until {@code scheduler} has selected its fault. */
+  private static ObjectStore interceptStore(
+      ObjectStore store, Consumer<CompletableFuture<Fault>> scheduler) {
+    return createProxy(
+        ObjectStore.class,
+        (method, arguments) -> {
+          if (method.getReturnType() == String.class) {
+            return method.invoke(store, arguments);
+          }
+          CompletableFuture<Fault> fault = new CompletableFuture<>();
+          scheduler.accept(fault);
+          if (fault.join() == Fault.CRASH) {
+            throw new TransferException("the process has crashed");
+          }
+          if (fault.join() == Fault.LOST_REPLY) {
+            var _ = method.invoke(store, arguments);
+          }
+          return method.invoke(store, arguments);
+        });
+  }
+
+  /** Runs {@code action} after the first call of {@code methodName}. */
+  private static ObjectStore observeStore(ObjectStore store, String methodName, Runnable action) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    return createProxy(
+        ObjectStore.class,
+        (method, arguments) -> {
+          Object result = method.invoke(store, arguments);
+          if (method.getName().equals(methodName) && !hasRun.getAndSet(true)) {
+            action.run();
+          }
+          return result;
+        });
+  }
+}
