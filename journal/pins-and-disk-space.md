@@ -36,3 +36,16 @@ In RocksDB 11.8, new options start no compaction before the next flush. Neither 
 
 Seed 920570 failed on `c30e239` with a pin that had "expired early". A paused leader had missed the pin's creation, resumed, and refused its renewal from its own
 table, which would have ended a backup. A refusal because of the restore lock had the same defect. Both now wait for a barrier, which a replaced leader cannot commit.
+
+## A minority
+
+One report used to suffice, so [one disk erased a feed](bugs/one-disk-expired-feeds.md). The options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| Several samples in a row | One small disk still destroys what two others can hold |
+| A majority must report | With one member down, the second fills up and the shard stops. A repair that lacks space waits for ever |
+| An unresponsive voter counts as full at once | Beside one disk that stays low, each restart or pause of another node erases the feeds |
+| **It counts after 20 s of that state** | Chosen. The reserve covers 60 s of writes. If the short disks alone leave no quorum, the leader acts at once, as before |
+
+The timer starts again in a new leader. That can fill a disk, which costs time and no data. Raft's membership decides, so a learner does not count and a joint configuration does.

@@ -24,7 +24,8 @@ public interface ChangeFeeds {
    * Starts to record the changes of {@code namespace}, or sets the retention of its feed. The feed
    * has each transaction that begins after this call. Needs the administrator role.
    *
-   * @param retention how long a change stays readable unless a disk is almost full; at most 30 days
+   * @param retention how long a change stays readable unless a shard's disks are almost full; at
+   *     most 30 days
    */
   void createFeed(String namespace, Duration retention);
 

@@ -16,6 +16,7 @@ import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
@@ -137,18 +138,22 @@ class ChangeFeedTest extends ScriptedClusterFixture {
   }
 
   @Test
-  void dropsOnlyOldChangesWhileADiskIsAlmostFull() {
+  void keepsAllChangesWhileOneDiskIsAlmostFull() {
+    commitWrites(transaction -> keys.forEach(key -> transaction.put(key, VALUE)));
+
+    setFreeBytes(cluster.getNodes().getLast(), DISK_BYTES / 10);
+
+    assertThat(readChanges(Duration.ofSeconds(60))).hasSize(2);
+  }
+
+  @Test
+  void dropsOnlyOldChangesWhileTwoDisksAreAlmostFull() {
     commitWrites(transaction -> transaction.put(keys.getFirst(), VALUE));
     FeedCursor oldCursor = cursor;
     readChanges(Duration.ofSeconds(50));
     commitWrites(transaction -> transaction.put(keys.getFirst(), VALUE));
 
-    cluster
-        .getNodes()
-        .getLast()
-        .getDisk()
-        .engines()
-        .forEach(engine -> engine.setDiskSpace(new DiskSpace(DISK_BYTES / 5, DISK_BYTES)));
+    cluster.getNodes().subList(1, 3).forEach(node -> setFreeBytes(node, DISK_BYTES / 5));
 
     assertThat(readChanges(Duration.ofSeconds(10))).hasSize(1);
     assertFailure(readPageAsync(oldCursor), FeedExpiredException.class, "disk was almost full");
@@ -198,6 +203,12 @@ class ChangeFeedTest extends ScriptedClusterFixture {
         .hasMessageContaining("at most 30 days");
     assertThatThrownBy(() -> feeds.createFeedAsync(Key.IDEMPOTENCY_NAMESPACE, DAY))
         .hasMessageContaining("reserved");
+  }
+
+  private static void setFreeBytes(SimulatedNode node, long freeBytes) {
+    node.getDisk()
+        .engines()
+        .forEach(engine -> engine.setDiskSpace(new DiskSpace(freeBytes, DISK_BYTES)));
   }
 
   private FeedCursor createFeed(String namespace, Duration retention) {

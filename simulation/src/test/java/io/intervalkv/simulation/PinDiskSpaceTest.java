@@ -15,7 +15,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PinDiskSpaceTest extends ScriptedClusterFixture {
   private static final Duration DAY = Duration.ofDays(1);
@@ -24,8 +27,50 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
   /** An idle node reserves a quarter of so small a disk. */
   private static final long DISK_BYTES = 400L << 20;
 
+  private final List<SimulatedNode> majority = List.copyOf(cluster.getNodes().subList(0, 2));
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keepsAPinWhileOneNodeIsLowOnSpace(int nodeIndex) {
+    PinnedSnapshot snapshot = pinSnapshot(DAY);
+    cluster.waitForResult(beginWriteOfBothKeys().commitAsync());
+    setFreeBytes(cluster.getNodes().get(nodeIndex), DISK_BYTES / 10);
+    advanceTime(BEYOND_RETENTION);
+
+    assertThat(cluster.getServerEventCount("disk_space_reports")).isPositive();
+    keys.forEach(key -> assertThat(cluster.waitForResult(snapshot.getAsync(key))).isEmpty());
+  }
+
   @Test
-  void endsAnOldPinWhenOnlyAFollowerIsLowOnSpace() {
+  void endsAPinForOneDiskOnlyAfterALongAbsenceOfAnotherNode() {
+    PinnedSnapshot snapshot = pinSnapshot(DAY);
+    setFreeBytes(cluster.getNodes().getFirst(), DISK_BYTES / 5);
+    advanceTime(BEYOND_RETENTION);
+    cluster.getNodes().getLast().kill();
+    advanceTime(Duration.ofSeconds(15));
+    assertThat(cluster.waitForResult(snapshot.getAsync(keys.getFirst()))).isEmpty();
+
+    advanceTime(Duration.ofSeconds(15));
+    assertTooOld(snapshot.getAsync(keys.getFirst()), "the disk of node 1 was almost full");
+  }
+
+  @Test
+  void keepsAPinThroughABriefShortageDuringAnOutage() {
+    PinnedSnapshot snapshot = pinSnapshot(DAY);
+    cluster.getNodes().getLast().kill();
+    for (int shortageIndex = 0; shortageIndex < 2; shortageIndex++) {
+      advanceTime(BEYOND_RETENTION);
+      setFreeBytes(cluster.getNodes().getFirst(), DISK_BYTES / 10);
+      advanceTime(Duration.ofSeconds(3));
+      setFreeBytes(cluster.getNodes().getFirst(), DISK_BYTES);
+    }
+    advanceTime(Duration.ofSeconds(10));
+
+    assertThat(cluster.waitForResult(snapshot.getAsync(keys.getFirst()))).isEmpty();
+  }
+
+  @Test
+  void endsAnOldPinWhenOnlyTheFollowersAreLowOnSpace() {
     PinnedSnapshot oldSnapshot = pinSnapshot(DAY);
     cluster.waitForResult(beginWriteOfBothKeys().commitAsync());
     advanceTime(BEYOND_RETENTION);
@@ -34,19 +79,18 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
         .containsExactly(oldSnapshot.getToken().pinId(), newSnapshot.getToken().pinId());
     assertThat(cluster.waitForResult(oldSnapshot.getAsync(keys.getFirst()))).isEmpty();
 
-    SimulatedNode follower = cluster.getNodes().get(2);
-    cluster.waitForResult(follower.drainLeaderships());
-    assertThat(cluster.findLeader(1)).isPresent().get().isNotSameAs(follower);
-    setFreeBytes(follower, DISK_BYTES / 5);
+    List<SimulatedNode> followers = new ArrayList<>(cluster.getNodes());
+    followers.remove(cluster.findLeader(1).orElseThrow());
+    followers.forEach(follower -> setFreeBytes(follower, DISK_BYTES / 5));
     advanceTime(Duration.ofSeconds(10));
-    setFreeBytes(follower, DISK_BYTES);
+    followers.forEach(follower -> setFreeBytes(follower, DISK_BYTES));
 
     assertThat(listPinIds()).containsExactly(newSnapshot.getToken().pinId());
     cluster.findLeader(1).orElseThrow().kill();
     cluster.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
     advanceTime(BEYOND_RETENTION);
-    assertTooOld(oldSnapshot.renewAsync(DAY), "the disk of node 3 was almost full");
-    assertTooOld(oldSnapshot.getAsync(keys.getFirst()), "the disk of node 3 was almost full");
+    assertTooOld(oldSnapshot.renewAsync(DAY), describeShortages(followers));
+    assertTooOld(oldSnapshot.getAsync(keys.getFirst()), describeShortages(followers));
     assertThat(listPinIds()).containsExactly(newSnapshot.getToken().pinId());
     assertThat(cluster.waitForResult(newSnapshot.getAsync(keys.getFirst()))).contains(VALUE);
   }
@@ -60,10 +104,10 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
       node.loseMachine();
       duplicates.add(cluster.startDuplicate(node, node.getDisk().copyBlocks()));
     }
-    setFreeBytes(duplicates.getFirst(), DISK_BYTES / 10);
+    duplicates.subList(0, 2).forEach(node -> setFreeBytes(node, DISK_BYTES / 10));
     advanceTime(Duration.ofSeconds(15));
 
-    assertTooOld(snapshot.getAsync(keys.getFirst()), "the disk of node 1 was almost full");
+    assertTooOld(snapshot.getAsync(keys.getFirst()), describeShortages(majority));
     assertThat(cluster.getServerEventCount(CounterNames.PINS_ENDED_FOR_DISK_SPACE)).isPositive();
   }
 
@@ -95,22 +139,22 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
 
     // The shortage ends while the part of shard 1 is older than 40 s, but the token is not.
     advanceTime(Duration.ofSeconds(29));
-    setFreeBytes(cluster.getNodes().getFirst(), DISK_BYTES / 5);
+    majority.forEach(node -> setFreeBytes(node, DISK_BYTES / 5));
     advanceTime(Duration.ofSeconds(3));
-    setFreeBytes(cluster.getNodes().getFirst(), DISK_BYTES);
+    majority.forEach(node -> setFreeBytes(node, DISK_BYTES));
     advanceTime(BEYOND_RETENTION);
 
-    assertTooOld(snapshot.getAsync(keys.getFirst()), "the disk of node 1 was almost full");
-    assertTooOld(snapshot.renewAsync(DAY), "the disk of node 1 was almost full");
+    assertTooOld(snapshot.getAsync(keys.getFirst()), describeShortages(majority));
+    assertTooOld(snapshot.renewAsync(DAY), describeShortages(majority));
   }
 
   @Test
   void shortensTheVersionRetentionBelowHalfOfTheReserve() {
     PinnedSnapshot snapshot = pinSnapshot(DAY);
-    setFreeBytes(cluster.getNodes().getFirst(), DISK_BYTES / 10);
+    majority.forEach(node -> setFreeBytes(node, DISK_BYTES / 10));
     advanceTime(Duration.ofSeconds(10));
 
-    assertTooOld(snapshot.getAsync(keys.getFirst()), "the disk of node 1 was almost full");
+    assertTooOld(snapshot.getAsync(keys.getFirst()), describeShortages(majority));
     assertThat(listPinIds()).isEmpty();
     cluster.waitForResult(beginWriteOfBothKeys().commitAsync());
     assertThat(readWriteVersionsInNewSession())
@@ -153,12 +197,21 @@ class PinDiskSpaceTest extends ScriptedClusterFixture {
     cluster.getScheduler().advanceTime(duration);
   }
 
-  private void assertTooOld(CompletableFuture<?> result, String expectedCause) {
+  /** Returns a pattern for the cause that names one of {@code nodes}. */
+  private String describeShortages(List<SimulatedNode> nodes) {
+    return nodes.stream()
+        .map(
+            node ->
+                "the disk of node " + (cluster.getNodes().indexOf(node) + 1) + " was almost full")
+        .collect(Collectors.joining("|"));
+  }
+
+  private void assertTooOld(CompletableFuture<?> result, String expectedPattern) {
     cluster.waitUntil("the call has ended", result::isDone);
     assertThatThrownBy(result::get)
         .cause()
         .isInstanceOf(SnapshotTooOldException.class)
-        .hasMessageContaining(expectedCause);
+        .hasMessageFindingMatch(expectedPattern);
   }
 
   private static void setFreeBytes(SimulatedNode node, long freeBytes) {

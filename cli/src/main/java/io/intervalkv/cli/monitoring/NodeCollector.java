@@ -335,7 +335,7 @@ final class NodeCollector {
         pins.isEmpty() ? 0 : pins.getFirst().ageMillis() / 1e3);
     Map.of(
             CounterNames.DISK_RESERVE_BYTES,
-            "Free space below which the node has pins ended.",
+            "Free space below which the node reports a shortage to its shards.",
             CounterNames.DISK_SPARE_BYTES,
             "Disk space that new replicas may take.",
             CounterNames.REFUSING_LOOPS,

@@ -278,7 +278,7 @@ final class ClusterDiagnosis {
       addFinding(
           Kind.DISK_SPACE_LOW,
           node,
-          "is low on disk space: %d of %d MiB are free, and pins end below %d MiB"
+          "is low on disk space: %d of %d MiB are free, and its reserve is %d MiB"
               .formatted(freeBytes >> 20, sizeBytes >> 20, reserveBytes >> 20));
     }
     long connectionCount = counters.getOrDefault(CounterNames.CLIENT_CONNECTIONS, 0L);

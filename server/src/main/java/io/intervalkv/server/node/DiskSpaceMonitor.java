@@ -121,7 +121,7 @@ final class DiskSpaceMonitor implements ShardRequester.ReplyHandler {
     urgentUntilNanos = sampleNanos + TimeUnit.SECONDS.toNanos(DiskBudget.RECLAMATION_SECONDS);
     if (!isReclamationUrgent && Endpoints.getLoopIndex(environment.getEndpoint()) == 0) {
       LOGGER.warn(
-          "The disk has {} MiB free, below the reserve of {} MiB for writes of {} KiB/s; the pins of this node's shards end",
+          "The disk has {} MiB free, below the reserve of {} MiB for writes of {} KiB/s; a shard ends its pins and shortens its feeds if no majority has space",
           budget.space().freeBytes() >> 20,
           budget.computeFloorBytes(Use.PINS) >> 20,
           budget.writtenBytesPerSecond() >> 10);

@@ -1,0 +1,11 @@
+# One disk's shortage erased feeds and pins on all replicas
+
+**Found by** an independent tester. Another program left 100 MiB free on one follower's volume for 1.5 s. A feed with a retention of 30 days then kept 40 s on all three replicas, and its consumer got `FEED_EXPIRED`.
+
+**Cause.** A leader obeyed one report of any node, including the target of a move.
+
+**Fix.** `SpaceQuorum` passes a report on only if the voters with space are [no quorum](../pins-and-disk-space.md#a-minority).
+
+**Tests.** `ChangeFeedTest.keepsAllChangesWhileOneDiskIsAlmostFull`, and the first three cases of `PinDiskSpaceTest`. Five cases that made one node short now make two.
+
+**Cost.** A pin or a feed can fill one small disk, whose node then stops. `status` names it from twice its reserve on.
