@@ -29,6 +29,7 @@
     <module>local-cluster</module>
     <module>cli</module>
     <!-- The tools. -->
+    <module>test-diagnostics</module>
     <module>history</module>
     <module>memory-storage</module>
     <module>bench</module>
@@ -41,8 +42,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- One test JVM per 5 cores, and at least one: tests of real clusters need idle cores. -->
-    <forkCount>0.2C</forkCount>
+    <!-- One test JVM per 10 cores, and at least one: tests of real clusters need idle cores. -->
+    <forkCount>0.1C</forkCount>
     <!-- bin/intervalkv and bin/release set the hash of the sources. -->
     <intervalkv.sourceHash>unhashed</intervalkv.sourceHash>
     <intervalkv.build>${project.version}+${intervalkv.sourceHash}</intervalkv.build>
@@ -179,6 +180,10 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <runOrder>alphabetical</runOrder>
+          <environmentVariables>
+            <INTERVALKV_NODE_LOG_DIRECTORY>${project.build.directory}/node-logs/jvm${surefire.forkNumber}</INTERVALKV_NODE_LOG_DIRECTORY>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>
@@ -197,6 +202,22 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>test-diagnostics</id>
+      <activation>
+        <file>
+          <exists>src/test/java</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.intervalkv</groupId>
+          <artifactId>intervalkv-test-diagnostics</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <profile>
       <!-- The dependency rule, Error Prone and NullAway run unless -Ddev is given, as bin/intervalkv does. -->
       <id>static-analysis</id>
@@ -224,6 +245,7 @@
                       <excludes>
                         <exclude>io.intervalkv:intervalkv-history</exclude>
                         <exclude>io.intervalkv:intervalkv-memory-storage</exclude>
+                        <exclude>io.intervalkv:intervalkv-test-diagnostics</exclude>
                         <exclude>io.intervalkv:intervalkv-bench</exclude>
                         <exclude>io.intervalkv:intervalkv-simulation</exclude>
                         <exclude>io.intervalkv:intervalkv-verification</exclude>
@@ -232,6 +254,7 @@
                       </excludes>
                       <includes>
                         <include>io.intervalkv:intervalkv-memory-storage:*:jar:test</include>
+                        <include>io.intervalkv:intervalkv-test-diagnostics:*:jar:test</include>
                       </includes>
                     </bannedDependencies>
                   </rules>

@@ -106,6 +106,7 @@ class ArchitectureTest {
             Map.entry("protocol", List.of()),
             Map.entry("raft", List.of()),
             Map.entry("scheduling", List.of()),
+            Map.entry("testdiagnostics", List.of()),
             Map.entry("transport", List.of("protocol")),
             Map.entry("client", List.of("protocol", "transport")),
             Map.entry("certificates", List.of("protocol", "transport")),

@@ -30,6 +30,8 @@ public class LocalCluster implements AutoCloseable {
   /** Exists from the creation of a directory until its cluster has formed. */
   private static final String INIT_MARKER_NAME = "init.pending";
 
+  private static final String LOG_DIRECTORY_VARIABLE = "INTERVALKV_NODE_LOG_DIRECTORY";
+
   private final Path directory;
   private final LocalClusterSettings settings;
   private final List<NodeProcess> nodes;
@@ -340,7 +342,29 @@ public class LocalCluster implements AutoCloseable {
   private void deleteCluster() {
     synchronized (shutdownHook) {
       nodes.forEach(NodeProcess::retire);
-      FileTrees.deleteTree(directory);
+      try {
+        saveNodeLogs();
+      } finally {
+        FileTrees.deleteTree(directory);
+      }
+    }
+  }
+
+  /** The build sets {@link #LOG_DIRECTORY_VARIABLE}, to keep the logs of failed tests. */
+  private void saveNodeLogs() {
+    String logDirectory = System.getenv(LOG_DIRECTORY_VARIABLE);
+    for (NodeProcess node : nodes) {
+      if (logDirectory != null && Files.exists(node.getLogFile())) {
+        String name = "%s-node%d.log".formatted(directory.getFileName(), node.getNumber());
+        try {
+          Files.copy(
+              node.getLogFile(), Files.createDirectories(Path.of(logDirectory)).resolve(name));
+        } catch (IOException exception) {
+          throw new LocalClusterException(
+              "cannot copy %s to %s: %s".formatted(node.getLogFile(), logDirectory, exception),
+              exception);
+        }
+      }
     }
   }
 
