@@ -3,26 +3,39 @@ package io.intervalkv.cli.status;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.status.ReplicaDetails;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Hides leadership transfers and elections. Nodes answer at different times, so a shard whose
- * leader is moving may appear to have none. A real outage outlasts {@link #SETTLING_TIMEOUT}.
+ * Tells an outage from a leadership transfer. Nodes answer at different times, so a shard whose
+ * leader is moving may appear to have none. In an outage, the same shard is also unavailable in the
+ * next sample.
  */
 final class StatusSampler {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
-  private static final Duration SETTLING_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_SAMPLE_COUNT = 10;
 
   private StatusSampler() {}
 
+  /**
+   * Returns the first sample that confirms an outage, or else the last in which all shards serve.
+   */
   static ClusterStatus sampleStatus(Supplier<ClusterStatus> source) throws InterruptedException {
     ClusterStatus status = source.get();
-    long deadlineNanos = System.nanoTime() + SETTLING_TIMEOUT.toNanos();
-    while (hasUnsettledShard(status) && System.nanoTime() - deadlineNanos < 0) {
+    ClusterStatus result = status;
+    for (int count = 1; count < MAX_SAMPLE_COUNT && hasUnsettledShard(status); count++) {
+      List<Integer> previousShardIds = status.getUnavailableShardIds();
       Thread.sleep(SAMPLE_INTERVAL);
       status = source.get();
+      if (!Collections.disjoint(previousShardIds, status.getUnavailableShardIds())) {
+        return status;
+      }
+      if (status.isServing() || !result.isServing()) {
+        result = status;
+      }
     }
-    return status;
+    return result;
   }
 
   private static boolean hasUnsettledShard(ClusterStatus status) {

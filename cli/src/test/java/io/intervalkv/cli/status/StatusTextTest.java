@@ -16,6 +16,7 @@ import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.FormatRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -231,8 +232,24 @@ class StatusTextTest {
         .isSameAs(healthy);
     assertThat(
             StatusSampler.sampleStatus(List.of(leaderless, leaderless, healthy).iterator()::next))
-        .isSameAs(healthy);
+        .isSameAs(leaderless);
     assertThat(StatusSampler.sampleStatus(() -> leaderless)).isSameAs(leaderless);
+  }
+
+  @Test
+  void reportsNoOutageThatOnlyOneSampleShows() throws InterruptedException {
+    ClusterStatus healthy = createStatus();
+    loopsByNodeId.put(1, new LoopDetails(1, false, 0, 0, 0, 0, 300, List.of(2)));
+    ClusterStatus latePing = createStatus();
+    loopsByNodeId.clear();
+    rolesByNodeId.put(1, ReplicaDetails.Role.CANDIDATE);
+    ClusterStatus leaderless = createStatus();
+    assertThat(StatusSampler.sampleStatus(List.of(latePing, leaderless, healthy).iterator()::next))
+        .isSameAs(healthy);
+
+    List<ClusterStatus> samples = new ArrayList<>(Collections.nCopies(9, latePing));
+    samples.add(leaderless);
+    assertThat(StatusSampler.sampleStatus(samples.iterator()::next)).isSameAs(latePing);
   }
 
   private List<String> formatLines() {

@@ -1,0 +1,12 @@
+# `status` reported an outage that only one sample showed
+
+**Found by** CI, in `ClientCommandsTest.printsTheStatus`: two shards of a healthy, new cluster had "no leader". The nodes' logs were not kept, so this cause is inferred from the code.
+
+**Cause.** Nodes answer at different times, so a shard whose leader moves can seem to have none. `StatusSampler` therefore sampled again, but stopped once any shard had been
+*unsettled* twice, which one late ping already is. It then printed the last sample, whatever else that showed.
+
+**A wrong fix.** The next version sampled for 2 s while anything was unsettled. That hid every real outage under 2 s, and its test was changed to expect that.
+
+**Fix.** An outage is reported as soon as the same shard is unavailable in two consecutive samples, 200 ms apart. Late pings and candidates only cause further samples, ten at most.
+
+**Tests.** `StatusTextTest.reportsNoOutageThatOnlyOneSampleShows`, and `samplesAgainDuringATransferButReportsAnOutage`, which has its original assertion again.
