@@ -11,8 +11,12 @@ import io.intervalkv.gateway.v1.IdempotencyKey;
 import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
@@ -25,6 +29,7 @@ class GatewayOverloadTest {
   @AutoClose private static final EmbeddedCluster CLUSTER = EmbeddedCluster.start(1, 1);
 
   private final CompletableFuture<Boolean> testEnd = new CompletableFuture<>();
+  private final Set<SessionLoop> sheddingSessions = ConcurrentHashMap.newKeySet();
 
   @Test
   void refusesStreamsAboveTheLimitOfCallsWithoutASessionLoop() throws Exception {
@@ -50,31 +55,39 @@ class GatewayOverloadTest {
             });
   }
 
+  /** A session that sheds accepts a call for each that it starts, so only a blocked one is full. */
   @Test
   void refusesStreamsWhileItsSessionsShedWithoutASessionLoop() throws Exception {
-    try (TestGateway gateway = new TestGateway(CLUSTER)) {
-      CountDownLatch blockedLoops = new CountDownLatch(gateway.server.getSessions().size());
+    try (TestGateway gateway = new TestGateway(CLUSTER);
+        ScheduledExecutorService submitter = Executors.newSingleThreadScheduledExecutor()) {
       List<SessionLoop> sessions = gateway.server.getSessions();
-      while (!sessions.stream().allMatch(GatewayOverloadTest::isShedding)) {
-        sessions.forEach(this::submitSlowCalls);
+      var _ =
+          submitter.scheduleWithFixedDelay(
+              () -> sessions.forEach(this::submitSlowCalls), 0, 10, TimeUnit.MILLISECONDS);
+      while (!sheddingSessions.containsAll(sessions)) {
         Thread.sleep(10);
       }
+      CountDownLatch blockedLoops = new CountDownLatch(sessions.size());
       sessions.forEach(session -> blockLoop(session, blockedLoops));
-      while (!blockedLoops.await(10, TimeUnit.MILLISECONDS)) {
-        assertThat(sessions).allMatch(GatewayOverloadTest::isShedding);
+      blockedLoops.await();
+      while (!sessions.stream().allMatch(GatewayOverloadTest::isRefusing)) {
+        Thread.sleep(10);
       }
 
       assertRefusals(gateway, "calls keep arriving faster");
     }
   }
 
-  /** Each refusal prolongs the shedding. */
-  private static boolean isShedding(SessionLoop session) {
+  private static boolean isRefusing(SessionLoop session) {
     return ToolAccess.getAccess(session.database()).refuseExcessCall() != null;
   }
 
   private void submitSlowCalls(SessionLoop session) {
     for (int index = 0; index < 100; index++) {
+      if (isRefusing(session)) {
+        sheddingSessions.add(session);
+        continue;
+      }
       var _ =
           session
               .database()

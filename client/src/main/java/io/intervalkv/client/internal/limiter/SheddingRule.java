@@ -7,8 +7,8 @@ import java.util.function.IntSupplier;
 /**
  * Decides whether the excess of an overload waits or is refused. Waiting slows down a fixed
  * concurrency and spreads a finite burst, and the count of their open calls rises only in one step.
- * If it keeps rising, waiting only adds latency. Confined to the loop, except {@link #isShedding}
- * and {@link #recordRefusal}.
+ * If it keeps rising, waiting only adds latency. Confined to the loop, except {@link #isShedding},
+ * {@link #recordRefusal} and {@link #recordFullQueue}.
  */
 public final class SheddingRule {
   /** One step can span two periods. As many periods in a row without a rise cancel the count. */
@@ -114,6 +114,14 @@ public final class SheddingRule {
     long endNanos = loop.getMonotonicNanos() + MAX_GAP_NANOS;
     overloadEndNanos = endNanos;
     sheddingEndNanos = endNanos;
+  }
+
+  /**
+   * Reports that a new call was refused because the {@link StartQueue} is full. Otherwise a stall
+   * of the loop would end the shedding.
+   */
+  void recordFullQueue() {
+    sheddingEndNanos = loop.getMonotonicNanos() + MAX_GAP_NANOS;
   }
 
   /** Reports the refusal of a call that waited too long. It would otherwise still be open. */

@@ -167,10 +167,12 @@ public final class TransactionLimiter {
           /* isLocal= */ !isClusterOverloaded,
           "calls keep arriving faster than they can be served");
     }
-    return queuedCount < MAX_SHEDDING_QUEUE_COUNT
-        ? null
-        : new DatabaseOverloadedException(
-            "the session is overloaded; calls keep arriving faster than it can start them");
+    if (queuedCount < MAX_SHEDDING_QUEUE_COUNT) {
+      return null;
+    }
+    shedding.recordFullQueue();
+    return new DatabaseOverloadedException(
+        "the session is overloaded; calls keep arriving faster than it can start them");
   }
 
   /** Returns whether thresholds affect nearly every call, and enough wait for any free capacity. */

@@ -178,6 +178,23 @@ class TransactionLimiterTest {
   }
 
   @Test
+  void keepsRefusingCallsWhileItsQueueIsFullAndItsLoopStalls() {
+    while (!limiter.shedding.isShedding()) {
+      for (int index = 0; index < 2000; index++) {
+        acceptAndQueueCall(Duration.ofNanos(TIMEOUT_NANOS));
+      }
+      loop.advanceClocks(Duration.ofMillis(300));
+      loop.runTask();
+    }
+
+    for (int step = 0; step < 30; step++) {
+      loop.advanceClocks(Duration.ofMillis(100));
+      assertThat(limiter.refuseExcessCall(/* memory= */ null))
+          .hasMessageContaining("faster than it can start them");
+    }
+  }
+
+  @Test
   void refusesNoSingleCallAfterAPause() {
     queueCall(0, Duration.ZERO);
     loop.advanceClocks(Duration.ofSeconds(9));
