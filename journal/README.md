@@ -109,6 +109,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 ## Operations
 
 - [Backup, restore, export and import](backup.md)
+- [Completing or abandoning a backup](backup-outcome.md)
 - [Change feed](change-feed.md)
 - [Rows that expire](row-ttl.md)
 - [Continuous backup and point-in-time restore](continuous-backup.md)

@@ -55,6 +55,20 @@ that follows the creation is at or above it. The feed's id is the index of its e
 The chain starts from the version of the feed's creation, so it also separates feeds that got the same log index. A lost watermark leaves no trace in the chain, so the client refuses a change at or below the one that it has.
 A cursor that has read nothing that was lost continues with the shard's new history. A restored cluster has another id, which refuses the old cursors.
 
+## The start of a cursor
+
+A cursor drops the changes through the highest first version of all shards. A shard whose time was behind [committed below that version later](bugs/feed-omitted-commits-after-creation.md). The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Start at a position in each shard's log, and drop nothing | Needs no clock. But shards drop old records at different checkpoints, up to an eighth of the retention apart. So without any fault, a new cursor would deliver parts of transactions below its watermark |
+| Raise each shard's read version to the start at once | A caller can pass any version, and would move all commits up to 10 s ahead of the cluster time |
+| **Opening a cursor is a read at its start version, which a shard refuses until its own time or log has passed it** | Chosen. `createFeed` ends by opening one. A wrong time then delays or fails the call, and no later write is below the start |
+
+If the times differ while the retention drops records, a new cursor at the oldest change can start up to that difference after the oldest record of the slower shard. Its start version says so, and existing cursors read those records.
+
+From format 7 on, records outlast the retention by an eighth, at most 10 minutes, and the oldest cursor starts at the retention. It used to start at the next record to be dropped.
+
 ## Cost
 
 Two clusters of three nodes ran `bench reservation` at once on the same cores, so that both had the same noise of a busy machine. One also ran a continuous backup, with a feed retention of 20 s, so that records were deleted as fast as they were written.

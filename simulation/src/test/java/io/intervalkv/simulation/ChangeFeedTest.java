@@ -138,6 +138,18 @@ class ChangeFeedTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void leavesANewCursorAtTheOldestChangeTimeForItsFirstRead() {
+    cluster.waitForResult(feeds.createFeedAsync(NAMESPACE, Duration.ofSeconds(16)));
+    for (int second = 0; second < 40; second++) {
+      commitWrites(transaction -> transaction.put(keys.getFirst(), VALUE));
+      cursor = cluster.waitForResult(feeds.createCursorAsync(NAMESPACE));
+
+      assertThat(readChanges(Duration.ofSeconds(1)))
+          .hasSizeGreaterThanOrEqualTo(Math.min(second + 1, 15));
+    }
+  }
+
+  @Test
   void keepsAllChangesWhileOneDiskIsAlmostFull() {
     commitWrites(transaction -> keys.forEach(key -> transaction.put(key, VALUE)));
 

@@ -165,6 +165,8 @@ class SimulationTest {
     assertThat(results)
         .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
         .allMatch(result -> result.counters().containsKey("check.feed_snapshots"))
+        .anyMatch(result -> result.counters().containsKey("check.feed_starts"))
+        .anyMatch(result -> result.counters().containsKey("check.snapshots_after_changes"))
         .anyMatch(result -> result.counters().containsKey("check.feed_expiries"));
   }
 

@@ -110,6 +110,18 @@ class ShardFeedTest {
         .isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 
+  @Test
+  void countsUnappliedCreationsTowardTheLimit() {
+    for (int count = 2; count < FeedLimits.MAX_FEED_COUNT; count++) {
+      shard.sendGuardedRequest(new Request.UpdateFeed("n" + count, 1, 0));
+    }
+    shard.isCommitting = false;
+    shard.sendGuardedRequest(new Request.UpdateFeed("unapplied", 1, 0));
+
+    assertThat(shard.sendRequest(new Request.UpdateFeed("last", 1, 0)).getErrorCode())
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
   private void updateFeed(long retentionMicros) {
     shard.sendGuardedRequest(new Request.UpdateFeed(FeedNamespaces.ALL, retentionMicros, 0));
   }

@@ -9,6 +9,7 @@ import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.history.TransactionRecord;
+import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.runtime.Draws;
@@ -41,6 +42,7 @@ public final class FeedScenario {
   private final long startNanos;
   private boolean isCreated;
   private boolean isFinishing;
+  private int probeCount;
 
   /** The session of the running step. Its death ends the step without any effect. */
   private @Nullable WorkloadSession activeSession;
@@ -63,9 +65,17 @@ public final class FeedScenario {
     this.startNanos = scheduler.getNowNanos();
   }
 
+  /** One fault makes one disk short, and ends before another voter counts as absent. */
+  static boolean mayHaveLackedSpace(Scheduler scheduler) {
+    return scheduler.getTrace().getCount("fault.LOW_DISK_SPACE") > 1;
+  }
+
   public void start() {
     if (workload.isStopped()) {
       return;
+    }
+    if (probeCount < FeedLimits.MAX_FEED_COUNT - 1 && random.nextInt(6) == 0) {
+      new FeedProbe(workload, scheduler, random, "probe" + probeCount++).start();
     }
     if (activeSession == null || !activeSession.isRunning()) {
       workload.drawSession(random).ifPresent(this::startStep);
@@ -217,7 +227,7 @@ public final class FeedScenario {
       return CompletableFuture.failedFuture(error);
     }
     if (scheduler.getNowNanos() - startNanos < retention.toNanos()
-        && scheduler.getTrace().getCount("fault.LOW_DISK_SPACE") == 0) {
+        && !mayHaveLackedSpace(scheduler)) {
       throw new SimulationFailure("a feed with retention=" + retention + " expired early", expiry);
     }
     scheduler.getTrace().addCount("check.feed_expiries", 1);

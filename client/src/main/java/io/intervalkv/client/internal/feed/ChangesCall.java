@@ -65,11 +65,17 @@ final class ChangesCall {
     }
     if (pendingCount == 0 && !result.isDone()) {
       readPositions.addAll(0, unreadPositions);
-      result.complete(
+      ChangePage page =
           new ChangePage(
               Collections.unmodifiableList(changes),
               cursor.withPositions(readPositions),
-              !hasBacklog && unreadPositions.isEmpty()));
+              !hasBacklog && unreadPositions.isEmpty());
+      // Each later read, in any session, is then at least as new as the changes.
+      session.versions.acknowledgeVersion(
+          changes.stream().mapToLong(Change::version).max().orElse(0),
+          deadlineNanos,
+          () -> result.complete(page),
+          result::completeExceptionally);
     }
   }
 
@@ -125,8 +131,6 @@ final class ChangesCall {
                 row.version(),
                 Values.decodeValue(row.value()),
                 Values.decodeExpiry(row.value())));
-        // The session's later reads are then at least as new as the change.
-        session.versions.raiseVersion(row.version());
       }
     }
     readPositions.add(

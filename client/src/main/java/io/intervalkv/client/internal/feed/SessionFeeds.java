@@ -74,17 +74,22 @@ public final class SessionFeeds implements ChangeFeeds {
     requestAllShards(
         new Request.UpdateFeed(namespace, retentionMicros, Request.Guarded.NO_NONCE),
         Reply.VersionReply.class,
+        deadlineNanos,
         result,
-        replies ->
+        ignored -> {
+          if (retentionMicros == 0) {
+            result.complete(null);
+          } else {
             // Later transactions then commit above the first version of the feed on every shard.
-            session.versions.acknowledgeVersion(
-                replies.values().stream()
-                    .mapToLong(Reply.VersionReply::version)
-                    .max()
-                    .orElseThrow(),
+            requestStarts(
+                namespace,
+                OLDEST,
+                /* allowsLaterStart= */ true,
                 deadlineNanos,
-                () -> result.complete(null),
-                result::completeExceptionally));
+                result,
+                cursor -> result.complete(null));
+          }
+        });
     return session.wrapCall(result);
   }
 
@@ -100,6 +105,7 @@ public final class SessionFeeds implements ChangeFeeds {
     requestAllShards(
         new Request.ListFeeds(),
         Reply.FeedList.class,
+        session.computeDeadlineNanos(),
         result,
         replies ->
             result.complete(
@@ -154,14 +160,42 @@ public final class SessionFeeds implements ChangeFeeds {
 
   private CompletableFuture<FeedCursor> openFeed(String namespace, long afterVersion) {
     CompletableFuture<FeedCursor> result = new CompletableFuture<>();
+    requestStarts(
+        namespace,
+        afterVersion,
+        afterVersion == OLDEST,
+        session.computeDeadlineNanos(),
+        result,
+        result::complete);
+    return session.wrapCall(result);
+  }
+
+  /**
+   * Calls {@code handler} only with a start version that all shards were asked for, so that none of
+   * them votes for a write at or below it later.
+   *
+   * @param allowsLaterStart whether to repeat the requests if a shard lacks some of the changes
+   */
+  private void requestStarts(
+      String namespace,
+      long afterVersion,
+      boolean allowsLaterStart,
+      long deadlineNanos,
+      CompletableFuture<?> result,
+      Consumer<FeedCursor> handler) {
     requestAllShards(
         new Request.OpenFeed(namespace, afterVersion),
         Reply.FeedStart.class,
+        deadlineNanos,
         result,
         replies -> {
           long minVersion =
               replies.values().stream().mapToLong(Reply.FeedStart::minVersion).max().orElseThrow();
-          if (afterVersion != OLDEST && afterVersion < minVersion) {
+          if (afterVersion >= minVersion) {
+            handler.accept(assembleCursor(namespace, afterVersion, replies));
+          } else if (allowsLaterStart) {
+            requestStarts(namespace, minVersion, allowsLaterStart, deadlineNanos, result, handler);
+          } else {
             result.completeExceptionally(
                 new FeedExpiredException(
                     "the feed of %s has only the changes above version %d, not above %d"
@@ -169,32 +203,29 @@ public final class SessionFeeds implements ChangeFeeds {
                             FeedNamespaces.describeNamespace(namespace),
                             minVersion,
                             afterVersion)));
-            return;
           }
-          List<FeedCursor.Position> positions = new ArrayList<>();
-          replies.forEach(
-              (range, start) ->
-                  positions.add(
-                      new FeedCursor.Position(
-                          range, start.feedId(), start.sequence(), start.checksum(), 0)));
-          result.complete(
-              new FeedCursor(
-                  session.getClusterId(),
-                  namespace,
-                  Math.max(afterVersion, minVersion),
-                  positions));
         });
-    return session.wrapCall(result);
+  }
+
+  private FeedCursor assembleCursor(
+      String namespace, long startVersion, Map<HashRange, Reply.FeedStart> starts) {
+    List<FeedCursor.Position> positions = new ArrayList<>();
+    starts.forEach(
+        (range, start) ->
+            positions.add(
+                new FeedCursor.Position(
+                    range, start.feedId(), start.sequence(), start.checksum(), 0)));
+    return new FeedCursor(session.getClusterId(), namespace, startVersion, positions);
   }
 
   /** Passes the replies of all shards to {@code handler}, or fails {@code result}. */
   private <R extends Reply> void requestAllShards(
       Request.FeedRequest request,
       Class<R> replyType,
+      long deadlineNanos,
       CompletableFuture<?> result,
       Consumer<Map<HashRange, R>> handler) {
     FeedNamespaces.checkNamespace(request.namespace());
-    long deadlineNanos = session.computeDeadlineNanos();
     session.submitOperation(
         result,
         () -> {

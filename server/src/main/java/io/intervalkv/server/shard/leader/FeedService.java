@@ -23,7 +23,9 @@ import io.intervalkv.storage.state.RowQuery;
 import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ final class FeedService {
   private final NonceTable nonces;
   private final long intervalNanos;
   private final long lagMicros;
+  private final List<ShardCommand.SetFeed> unappliedCommands = new ArrayList<>();
   private boolean isAdvancing;
 
   FeedService(
@@ -116,7 +119,7 @@ final class FeedService {
     switch (request) {
       case Request.UpdateFeed update -> updateFeed(update, responder);
       case Request.ListFeeds _ -> runAfterBarrier(() -> listFeeds(responder));
-      case Request.OpenFeed open -> runAfterBarrier(() -> openFeed(open, responder));
+      case Request.OpenFeed open -> closeVersionsAndOpen(open, responder);
       case Request.ReadFeed read -> finishRecordAndRead(read, responder);
     }
   }
@@ -134,17 +137,20 @@ final class FeedService {
           "retentionMicros=%d exceeds %d"
               .formatted(request.retentionMicros(), FeedLimits.MAX_RETENTION_MICROS));
     } else if (request.retentionMicros() > 0
-        && feeds.findFeed(request.namespace()) == null
-        && feeds.listFeeds().size() >= FeedLimits.MAX_FEED_COUNT) {
+        && countOtherFeeds(request.namespace()) >= FeedLimits.MAX_FEED_COUNT) {
       refuseRequest(
           responder, "the shard has the maximum of " + FeedLimits.MAX_FEED_COUNT + " feeds");
     } else if (nonces.admitRequest(subjectId, request, responder)) {
       nonces.recordChange(subjectId);
       long version = bounds.computeFreshVersion(0);
       bounds.logBarrier(version);
-      log.appendCommand(new ShardCommand.SetFeed(request.namespace(), request.retentionMicros()))
+      ShardCommand.SetFeed command =
+          new ShardCommand.SetFeed(request.namespace(), request.retentionMicros());
+      unappliedCommands.add(command);
+      log.appendCommand(command)
           .runAfterApplied(
               () -> {
+                unappliedCommands.remove(command);
                 responder.sendReply(new Reply.VersionReply(version));
                 term.schedule(0, this::startAdvancing);
               });
@@ -152,9 +158,43 @@ final class FeedService {
     }
   }
 
+  /** Counts the feeds other than that of {@code namespace}, as of the end of the log. */
+  private int countOtherFeeds(String namespace) {
+    Set<String> namespaces = new HashSet<>();
+    feeds.listFeeds().forEach(feed -> namespaces.add(feed.namespace()));
+    for (ShardCommand.SetFeed command : unappliedCommands) {
+      if (command.retentionMicros() > 0) {
+        namespaces.add(command.namespace());
+      } else {
+        namespaces.remove(command.namespace());
+      }
+    }
+    namespaces.remove(namespace);
+    return namespaces.size();
+  }
+
   private void listFeeds(Responder responder) {
     responder.sendReply(
         new Reply.FeedList(feeds.listFeeds().stream().map(FeedState::createSummary).toList()));
+  }
+
+  /**
+   * A cursor omits the changes through its start version. Like a read at that version, this makes
+   * all later writers commit above it, and waits for that if this leader's time is behind.
+   */
+  private void closeVersionsAndOpen(Request.OpenFeed request, Responder responder) {
+    long version = request.afterVersion();
+    // The caller can select any version, so this one must not move later commits ahead.
+    if (version > bounds.computeFreshVersion(0)) {
+      responder.sendReply(
+          new Reply.Failure(
+              ErrorCode.FUTURE_VERSION,
+              "afterVersion=" + version + " is ahead of the cluster time"));
+      return;
+    }
+    bounds.raiseShardReadVersion(version);
+    bounds.logBarrier(version);
+    runAfterBarrier(() -> openFeed(request, responder));
   }
 
   private void openFeed(Request.OpenFeed request, Responder responder) {
@@ -163,7 +203,11 @@ final class FeedService {
       responder.sendReply(createNotFound(request));
       return;
     }
-    FeedHistory.Checkpoint start = feed.history().findStart(request.afterVersion());
+    FeedHistory.Checkpoint start =
+        request.afterVersion() == 0
+            ? feed.history()
+                .findStartByTime(retentionClock.getElapsedMicros() - feed.retentionMicros())
+            : feed.history().findStart(request.afterVersion());
     responder.sendReply(
         new Reply.FeedStart(feed.feedId(), start.sequence(), start.checksum(), start.maxVersion()));
   }

@@ -57,6 +57,14 @@ public record FeedHistory(List<Checkpoint> checkpoints) implements Encodable {
         .orElse(checkpoints.getFirst());
   }
 
+  /** Returns the last checkpoint before all records after {@code elapsedMicros}, or the first. */
+  public Checkpoint findStartByTime(long elapsedMicros) {
+    return checkpoints.reversed().stream()
+        .filter(checkpoint -> checkpoint.elapsedMicros <= elapsedMicros)
+        .findFirst()
+        .orElse(checkpoints.getFirst());
+  }
+
   public long getFirstSequence() {
     return checkpoints.getFirst().sequence;
   }

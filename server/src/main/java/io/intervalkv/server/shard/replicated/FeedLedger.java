@@ -222,7 +222,7 @@ public final class FeedLedger {
               .filter(change -> oldState.coversKey(change.key))
               .mapToLong(change -> change.minVersion - 1)
               .reduce(command.promisedVersion(), Math::min);
-      feed.state = oldState.advanceTo(command, watermark);
+      feed.state = oldState.advanceTo(command, watermark, /* hasMargin= */ isChained());
       for (long sequence = oldState.deletedSequence();
           sequence < feed.state.deletedSequence();
           sequence++) {

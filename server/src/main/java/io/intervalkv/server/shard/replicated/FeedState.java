@@ -9,6 +9,7 @@ import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.FeedChecksums;
 import io.intervalkv.protocol.message.FeedSummary;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A shard's part of one change feed, apart from its {@link FeedRecord}s. Those have consecutive
@@ -39,6 +40,11 @@ public record FeedState(
   private static final int BASE_DELETION_COUNT = 512;
 
   private static final int LOW_SPACE_DELETION_COUNT = 4096;
+
+  /** A new cursor at the oldest change has this fraction of the retention for its first reads. */
+  private static final int MARGIN_DIVISOR = 8;
+
+  private static final long MAX_MARGIN_MICROS = TimeUnit.MINUTES.toMicros(10);
 
   public boolean isDeleted() {
     return retentionMicros == 0;
@@ -88,8 +94,12 @@ public record FeedState(
         watermark);
   }
 
-  /** Applies the retention, and counts some more of the expired rows as deleted. */
-  FeedState advanceTo(ShardCommand.AdvanceFeeds command, long newWatermark) {
+  /**
+   * Applies the retention, and counts some more of the expired rows as deleted.
+   *
+   * @param hasMargin whether records outlast the retention, as they do from format 7 on
+   */
+  FeedState advanceTo(ShardCommand.AdvanceFeeds command, long newWatermark, boolean hasMargin) {
     FeedHistory.Checkpoint last = history.checkpoints().getLast();
     long maxDeletionCount =
         2 * (nextSequence - last.sequence())
@@ -103,8 +113,11 @@ public record FeedState(
             recordBytes,
             checksum,
             maxVersion);
-    FeedHistory newHistory =
-        history.advanceTo(present, Math.min(retentionMicros, command.maxAgeMicros()));
+    long maxAgeMicros = Math.min(retentionMicros, command.maxAgeMicros());
+    if (hasMargin && maxAgeMicros == retentionMicros) {
+      maxAgeMicros += Math.min(retentionMicros / MARGIN_DIVISOR, MAX_MARGIN_MICROS);
+    }
+    FeedHistory newHistory = history.advanceTo(present, maxAgeMicros);
     return new FeedState(
         namespace,
         feedId,
