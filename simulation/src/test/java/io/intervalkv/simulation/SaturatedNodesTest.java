@@ -7,7 +7,9 @@ import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -16,20 +18,30 @@ class SaturatedNodesTest {
   private static final int NODE_COUNT = 9;
   private static final int RATE = 1000;
 
+  private record Counts(long resolutionCount, long commitCount) {}
+
   @Test
   void resolvesFewVotesOfLiveClients() {
-    verifyResolutionCount(2);
+    List<Counts> counts =
+        IntStream.rangeClosed(1, 20).mapToObj(SaturatedNodesTest::runSaturatedLoad).toList();
+
+    assertThat(counts.stream().mapToLong(Counts::resolutionCount).sum())
+        .isLessThan(counts.stream().mapToLong(Counts::commitCount).sum() / 3);
   }
 
+  /** About one seed in four fails, and each change of the protocol selects others. */
   @Test
   @ExpectedToFail(
       value = "Blocking and inherited votes are resolved without the added recovery delay",
       withExceptions = AssertionError.class)
   void resolvesFewVotesOfLiveClientsThatBlockRequests() {
-    verifyResolutionCount(1);
+    for (int seed = 1; seed <= 100; seed++) {
+      Counts counts = runSaturatedLoad(seed);
+      assertThat(counts.resolutionCount()).as("seed %d", seed).isLessThan(counts.commitCount() / 3);
+    }
   }
 
-  private static void verifyResolutionCount(int seed) {
+  private static Counts runSaturatedLoad(int seed) {
     SimulatedCluster cluster =
         SimulatedCluster.startCluster(
             seed,
@@ -46,6 +58,6 @@ class SaturatedNodesTest {
     OpenLoad.Phase phase = load.runPhase(RATE, 4);
 
     long resolutionCount = cluster.getServerEventCount("resolutions") - earlierCount;
-    assertThat(resolutionCount).isLessThan(phase.goodputCount / 3);
+    return new Counts(resolutionCount, phase.goodputCount);
   }
 }
