@@ -11,6 +11,8 @@ slots were free again. It passed only if the initial backlogs of both sessions w
 **A bug of the product** was hidden behind it. That refusal did not prolong the shedding, which only the loop did. So one second into a stall of its loop, an overloaded session accepted
 every call again, up to its share of the heap. The test blocks the loops, and would have failed whenever its two requests took longer than that.
 
-**Fix.** A refusal for a full queue prolongs the shedding. The test submits calls until its end, and expects a refusal only once the loops are blocked. Its assertions are unchanged.
+Of two runs of the old class beside a load, one did not end in 900 s, and left no thread dump. Probably an assertion failed while the loops were blocked, and the gateway's close then waited for them.
+
+**Fix.** A refusal for a full queue prolongs the shedding. The test submits calls until its end, and expects a refusal only once the loops are blocked. Its assertions on the streams are unchanged, and a failure releases the loops.
 
 **Test.** `TransactionLimiterTest.keepsRefusingCallsWhileItsQueueIsFullAndItsLoopStalls`.

@@ -10,6 +10,7 @@ import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.gateway.v1.IdempotencyKey;
 import io.intervalkv.gateway.v1.TransactionOptions;
 import io.intervalkv.testkit.EmbeddedCluster;
+import java.io.Closeable;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +34,8 @@ class GatewayOverloadTest {
 
   @Test
   void refusesStreamsAboveTheLimitOfCallsWithoutASessionLoop() throws Exception {
-    try (TestGateway gateway = new TestGateway(CLUSTER, /* maxCallCount= */ 1, 256 << 20)) {
+    try (TestGateway gateway = new TestGateway(CLUSTER, /* maxCallCount= */ 1, 256 << 20);
+        Closeable _ = this::releaseLoops) {
       var options = TransactionOptions.newBuilder().setTimeoutMs(120_000);
       var admitted = gateway.openStream().sendRequest(createRead("key").setOptions(options));
       assertThat(admitted.hasRows()).isTrue();
@@ -55,10 +57,16 @@ class GatewayOverloadTest {
             });
   }
 
+  /** Must precede the gateway's close, which waits for the loops. */
+  private void releaseLoops() {
+    testEnd.complete(true);
+  }
+
   /** A session that sheds accepts a call for each that it starts, so only a blocked one is full. */
   @Test
   void refusesStreamsWhileItsSessionsShedWithoutASessionLoop() throws Exception {
     try (TestGateway gateway = new TestGateway(CLUSTER);
+        Closeable _ = this::releaseLoops;
         ScheduledExecutorService submitter = Executors.newSingleThreadScheduledExecutor()) {
       List<SessionLoop> sessions = gateway.server.getSessions();
       var _ =
@@ -100,15 +108,11 @@ class GatewayOverloadTest {
   }
 
   /** Neither a further request nor the end of the input may replace the answer. */
-  private void assertRefusals(TestGateway gateway, String cause) throws Exception {
-    try {
-      var options = TransactionOptions.newBuilder();
-      assertRefusal(gateway, options, Code.OVERLOADED, cause);
-      options.setIdempotencyKey(IdempotencyKey.newBuilder().setScope("booking").setName("request"));
-      assertRefusal(gateway, options, Code.OUTCOME_UNKNOWN, cause);
-    } finally {
-      testEnd.complete(true);
-    }
+  private static void assertRefusals(TestGateway gateway, String cause) throws Exception {
+    var options = TransactionOptions.newBuilder();
+    assertRefusal(gateway, options, Code.OVERLOADED, cause);
+    options.setIdempotencyKey(IdempotencyKey.newBuilder().setScope("booking").setName("request"));
+    assertRefusal(gateway, options, Code.OUTCOME_UNKNOWN, cause);
   }
 
   private static void assertRefusal(
