@@ -29,8 +29,9 @@ public interface Administration {
    * affects only the replicas that wait now, ends with the node's process, and needs no leader of
    * any shard. With TLS, only administrators may call it.
    *
-   * <p>The caller asserts that the node's disk holds everything that the node has acknowledged, and
-   * that no other process has its id. <b>A false assertion can lose commits.</b>
+   * <p>The caller asserts that the node's disk holds everything that the node has acknowledged,
+   * that no other process has its id, and that a member to which it has promised its vote has
+   * stopped or restarted. <b>A false assertion can lose commits.</b>
    *
    * @throws DatabaseException if the node has found a sign that waiting replicas have lost data,
    *     such as a damaged end of their log. Only its other replicas were confirmed.

@@ -17,20 +17,50 @@ public final class AdmissionHistory {
   private long term;
   private long commitIndex;
 
+  /** The term of the entry at {@link #commitIndex}. */
+  private long entryTerm;
+
+  private long incarnation;
+
   void recordStart(long token) {
     tokens.add(token);
   }
 
-  void recordAdmission(long admissionTerm, long admissionCommitIndex) {
+  /**
+   * @param commitPosition one at which the log names {@code admittedIncarnation}
+   */
+  void recordAdmission(long admittedIncarnation, long admissionTerm, LogPosition commitPosition) {
+    incarnation = admittedIncarnation;
     term = admissionTerm;
-    commitIndex = admissionCommitIndex;
+    commitIndex = commitPosition.index();
+    entryTerm = commitPosition.term();
+  }
+
+  /** Returns whether the latest admission is known to be part of the history of {@code logTerm}. */
+  boolean isInHistory(long logTerm) {
+    return HistoryNumbers.isSameHistory(entryTerm, logTerm);
+  }
+
+  boolean isBeforeHistory(long logTerm) {
+    return entryTerm < logTerm && !isInHistory(logTerm);
   }
 
   /** Returns whether another member's log has the latest admission; false if there was none. */
   boolean isInLog(LogPosition lastPosition, long logCommitIndex) {
     return commitIndex > 0
+        && isInHistory(lastPosition.term())
         && (logCommitIndex >= commitIndex
             || (lastPosition.term() >= term && lastPosition.index() >= commitIndex));
+  }
+
+  /**
+   * Returns whether {@code admission}, in a log of any history, directly follows the latest one.
+   * Indexes and terms do not show that in another history.
+   */
+  boolean isDirectSuccessor(@Nullable Admission admission) {
+    return commitIndex > 0
+        && admission != null
+        && admission.incarnation() == Admission.deriveIncarnation(incarnation, admission.token());
   }
 
   boolean isOfOtherProcess(@Nullable Admission admission) {

@@ -177,6 +177,11 @@ final class AppendStream {
                   rejection.commitIndex(),
                   rejection.rejectedIndex() > storeBaseIndex ? storeBaseIndex : 0));
     }
+    if (!HistoryNumbers.isSameHistory(rejection.hintTerm(), context.getTerm())) {
+      // The member can tell only at its commit index whether this history has discarded its
+      // entries.
+      index = Math.max(index, Math.min(rejection.commitIndex(), entries.getLastIndex()));
+    }
     rewindTo(Math.max(index, 0));
   }
 

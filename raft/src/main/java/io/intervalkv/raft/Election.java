@@ -68,6 +68,14 @@ final class Election {
     return context.quorumRules.hasMajority(supporters);
   }
 
+  boolean hasConfirmedSupporter() {
+    return supporters.values().stream()
+        .anyMatch(
+            credential ->
+                credential instanceof Credential.Recovering process
+                    && !process.predecessors().isEmpty());
+  }
+
   /** Returns the credentials of the granted votes, by member id. */
   Map<Integer, Credential> getSupporters() {
     return supporters;

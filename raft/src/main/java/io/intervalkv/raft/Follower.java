@@ -27,6 +27,9 @@ final class Follower {
   private boolean isResponseRequired;
   private boolean hasAcknowledgedAsRecovering;
 
+  /** Whether this member has committed entries that the leader's history has discarded. */
+  private boolean hasDiverged;
+
   Follower(ReplicaContext context, int leaderId) {
     this.context = context;
     this.log = context.log;
@@ -48,6 +51,13 @@ final class Follower {
     if (context.stateMachineStatus == StateMachineStatus.INSTALLING_SNAPSHOT || isBacklogged()) {
       return;
     }
+    if (verifiedIndex < log.getCommitIndex()) {
+      detectDivergence(new LogPosition(request.previousIndex(), request.previousTerm()));
+      request.entries().forEach(entry -> detectDivergence(entry.getPosition()));
+    }
+    if (hasDiverged) {
+      return;
+    }
     EntryBuffer entries = log.getEntries();
     if (request.previousIndex() > verifiedIndex || verifiedIndex < entries.getBaseIndex()) {
       if (!entries.containsPosition(request.previousIndex(), request.previousTerm())) {
@@ -64,6 +74,37 @@ final class Follower {
     recordMatch(request.previousIndex() + request.entries().size());
   }
 
+  /**
+   * Demands a snapshot if {@code position}, which is in the leader's log, contradicts a committed
+   * entry of an earlier history. The state machine is unusable from then on.
+   */
+  void detectDivergence(LogPosition position) {
+    EntryBuffer entries = log.getEntries();
+    long commitIndex = log.getCommitIndex();
+    if (position.index() <= commitIndex
+        && !HistoryNumbers.isSameHistory(entries.getTerm(commitIndex), context.getTerm())
+        && (position.index() >= entries.getBaseIndex()
+            ? position.term() != entries.getTerm(position.index())
+            : position.term() > entries.getTerm(entries.getBaseIndex()))) {
+      if (!hasDiverged) {
+        context.host.reportDivergence(position.index(), commitIndex);
+      }
+      hasDiverged = true;
+      context.stateMachineStatus = StateMachineStatus.SNAPSHOT_REQUIRED;
+    }
+  }
+
+  boolean hasDiverged() {
+    return hasDiverged;
+  }
+
+  /** Records that a snapshot has replaced the whole log. */
+  void recordLogReset() {
+    hasDiverged = false;
+    verifiedIndex = 0;
+    acknowledgedIndex = 0;
+  }
+
   void handleOffer(RaftMessage.SnapshotOffer offer) {
     missingIndex = Math.max(missingIndex, offer.missingIndex());
   }
@@ -74,7 +115,7 @@ final class Follower {
    */
   boolean needsSnapshot() {
     return switch (context.stateMachineStatus) {
-      case APPLYING -> Math.max(verifiedIndex, log.getCommitIndex()) < missingIndex;
+      case APPLYING -> hasDiverged || Math.max(verifiedIndex, log.getCommitIndex()) < missingIndex;
       case SNAPSHOT_REQUIRED -> true;
       case INSTALLING_SNAPSHOT -> false;
     };

@@ -102,14 +102,24 @@ final class LocalAdmission {
 
   /** See {@link RaftReplica#isReplacedBy}. */
   boolean isReplacedBy(Membership membership, LogPosition lastPosition, long commitIndex) {
-    // A log without this process's admission names a predecessor.
-    return history.isInLog(lastPosition, commitIndex)
+    // A log without this process's admission names a predecessor. In an earlier history, even a
+    // successor has been discarded.
+    return (history.isInLog(lastPosition, commitIndex)
+            || (history.isBeforeHistory(lastPosition.term())
+                && history.isDirectSuccessor(membership.findAdmission(memberId))))
         && (isRecovering()
             ? history.isOfOtherProcess(membership.findAdmission(memberId))
             : hasSuccessor(membership));
   }
 
-  /** Requires that {@code membership} is from a log with this process's admission. */
+  /** See {@link RaftReplica#isAdmissionDiscarded}. */
+  boolean isDiscardedBy(Membership membership, LogPosition lastPosition) {
+    return history.isBeforeHistory(lastPosition.term()) && hasSuccessor(membership);
+  }
+
+  /**
+   * The other admission is a later one only if the log of {@code membership} has this process's.
+   */
   private boolean hasSuccessor(Membership membership) {
     Admission admission = membership.findAdmission(memberId);
     return admitted != null
@@ -121,10 +131,13 @@ final class LocalAdmission {
   }
 
   Change updateCredential() {
+    Admission admission = log.getCommittedMembership().findAdmission(memberId);
+    if (admitted != null && admission != null && !history.isInHistory(termState.getTerm())) {
+      followHistory(admitted.incarnation(), admission);
+    }
     if (hasSuccessor(log.getMembership())) {
       return Change.REPLACED;
     }
-    Admission admission = log.getCommittedMembership().findAdmission(memberId);
     if (admission == null) {
       // A member that was removed needs a new admission if it is added again.
       admitted = null;
@@ -135,9 +148,24 @@ final class LocalAdmission {
         && termState.isDurable()) {
       admitted = new Credential.Admitted(admission.incarnation());
       recovering = new Credential.Recovering(getToken(), recovering.diskId(), true, List.of());
-      history.recordAdmission(termState.getTerm(), log.getCommitIndex());
+      history.recordAdmission(admission.incarnation(), termState.getTerm(), getCommitPosition());
       return Change.ADMITTED;
     }
     return Change.NONE;
+  }
+
+  /** Keeps the admission in a later history that names it, and ends one that was discarded. */
+  private void followHistory(long incarnation, Admission committedAdmission) {
+    LogPosition position = getCommitPosition();
+    if (committedAdmission.incarnation() == incarnation) {
+      history.recordAdmission(incarnation, termState.getTerm(), position);
+    } else if (!history.isInHistory(position.term())
+        && !history.isDirectSuccessor(committedAdmission)) {
+      admitted = null;
+    }
+  }
+
+  private LogPosition getCommitPosition() {
+    return new LogPosition(log.getCommitIndex(), log.getEntries().getTerm(log.getCommitIndex()));
   }
 }

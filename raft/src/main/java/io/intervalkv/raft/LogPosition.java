@@ -10,4 +10,9 @@ public record LogPosition(long index, long term) {
   public boolean isBehind(LogPosition other) {
     return term != other.term ? term < other.term : index < other.index;
   }
+
+  /** Orders two positions of one state machine, whose index can decrease in a new history. */
+  public boolean isAppliedBefore(LogPosition other) {
+    return HistoryNumbers.isSameHistory(term, other.term) ? index < other.index : term < other.term;
+  }
 }

@@ -95,6 +95,13 @@ public interface RaftHost {
   default void reportDiscardedEntries(long firstIndex, LogPosition lastPosition) {}
 
   /**
+   * Reports that the leader's history has discarded the committed entries from at most {@code
+   * firstIndex} through {@code commitIndex}. The replica needs a snapshot, which may be an earlier
+   * one than its state.
+   */
+  default void reportDivergence(long firstIndex, long commitIndex) {}
+
+  /**
    * Precedes the removal of a log that ends before an installed snapshot. That is normal, and
    * nothing shows whether the snapshot includes the entries from {@code firstIndex}.
    */

@@ -209,6 +209,24 @@ final class RaftLog {
     appliedMembershipIndex = 0;
   }
 
+  /**
+   * Discards all entries, also committed ones, and continues after the durable {@code snapshot}.
+   */
+  void resetToSnapshot(AppliedPosition snapshot) {
+    LogPosition position = snapshot.position();
+    truncateAfter(entries.getBaseIndex());
+    pendingSyncs.forEach(sync -> sync.index = 0);
+    unappliedChanges.clear();
+    entries.resetTo(position);
+    store.resetLog(position);
+    lastUnloadedIndex = 0;
+    durableIndex = position.index();
+    commitIndex = position.index();
+    appliedIndex = position.index();
+    appliedMembership = snapshot.membership();
+    appliedMembershipIndex = 0;
+  }
+
   private void bufferEntry(LogEntry entry) {
     entries.addEntry(entry);
     if (entry.type() == LogEntry.Type.MEMBERSHIP) {

@@ -25,6 +25,9 @@ public final class RaftReplica {
   private long lastTickNanos;
   private @Nullable AppliedPosition installingSnapshot;
 
+  /** Whether {@link #installingSnapshot} replaces committed entries of a discarded history. */
+  private boolean isLogDiscarded;
+
   /**
    * Starts as a follower in recovery mode, and needs {@link #describeDisk} before the first event.
    * The constructor may call {@code store}, but not {@code host}.
@@ -168,6 +171,14 @@ public final class RaftReplica {
     return isActive() && roles.findSnapshotReceiver() != null;
   }
 
+  /** Returns the lowest index of a snapshot that is worth fetching. */
+  public long getMinSnapshotIndex() {
+    Follower follower = roles.findSnapshotReceiver();
+    return follower != null && follower.hasDiverged()
+        ? follower.getLeaderCommitIndex()
+        : log.getAppliedIndex();
+  }
+
   /**
    * Asks whether the host may move the state machine to the position of {@code snapshot}, in one
    * atomic write. After true, nothing is applied until {@link #finishSnapshotInstall} or {@link
@@ -177,19 +188,23 @@ public final class RaftReplica {
    * @return false if {@code term} has ended, or the snapshot is not needed
    */
   public boolean startSnapshotInstall(long term, AppliedPosition snapshot) {
-    if (term != context.getTerm() || !needsSnapshot()) {
+    Follower follower = roles.findSnapshotReceiver();
+    if (term != context.getTerm() || !isActive() || follower == null) {
       return false;
     }
     LogPosition position = snapshot.position();
+    follower.detectDivergence(position);
+    isLogDiscarded = follower.hasDiverged();
     boolean isInLog = log.getEntries().containsPosition(position.index(), position.term());
     if (isInLog) {
       roles.recordSnapshot(position.index());
     }
     // An older snapshot would leave a gap before the acknowledged entries of the log.
     boolean isAccepted =
-        context.canApplyEntries()
-            ? !isInLog && position.index() > log.getCommitIndex()
-            : position.index() >= log.getAppliedIndex();
+        isLogDiscarded
+            || (context.canApplyEntries()
+                ? !isInLog && position.index() > log.getCommitIndex()
+                : position.index() >= log.getAppliedIndex());
     if (isAccepted) {
       installingSnapshot = snapshot;
       context.stateMachineStatus = StateMachineStatus.INSTALLING_SNAPSHOT;
@@ -211,7 +226,10 @@ public final class RaftReplica {
     context.stateMachineStatus = StateMachineStatus.APPLYING;
     context.isStateIncomplete = true;
     LogPosition position = snapshot.position();
-    if (position.index() > log.getLastIndex()) {
+    if (isLogDiscarded) {
+      log.resetToSnapshot(snapshot);
+      roles.recordLogReset();
+    } else if (position.index() > log.getLastIndex()) {
       if (log.getCommitIndex() < log.getLastIndex()) {
         context.host.reportSupersededEntries(log.getCommitIndex() + 1, log.getLastPosition());
       }
@@ -221,6 +239,22 @@ public final class RaftReplica {
     log.restoreSnapshot(snapshot);
     roles.recordSnapshot(position.index());
     scheduleFlush();
+  }
+
+  /**
+   * Returns whether the state machine may hold entries that a confirmation has discarded. A
+   * snapshot must then replace all of its data, because no index tells which part is valid.
+   */
+  public boolean isStateOfEarlierHistory() {
+    return !HistoryNumbers.isSameHistory(log.getAppliedPosition().position().term(), getTerm());
+  }
+
+  /**
+   * Returns whether another member's state at {@code appliedPosition} is one that this log passes
+   * through, so that it may contribute to a repair.
+   */
+  public boolean isInHistory(LogPosition appliedPosition) {
+    return HistoryNumbers.isSameHistory(appliedPosition.term(), log.getEntries().getLastTerm());
   }
 
   /** Reports that the state machine durably holds all data from before its snapshot. */
@@ -259,12 +293,24 @@ public final class RaftReplica {
   /**
    * Lets this process count toward a majority before its admission. The caller asserts that the
    * disk holds every vote and acknowledgement of this member, and that no other process of the
-   * member exists. A false assertion can lose commits. It is not durable.
+   * member exists. A false assertion can lose earlier commits, and without {@link #startHistory}
+   * also later ones. It is not durable.
    *
    * @param reportedIncarnations those of this member in the latest memberships of the others
    */
   public void confirmDisk(Collection<Long> reportedIncarnations) {
     context.admission.confirmDisk(reportedIncarnations);
+  }
+
+  /**
+   * Enters a new {@linkplain HistoryNumbers history}, so that this member counts for no leader of
+   * an earlier one.
+   *
+   * @param wallClockSeconds orders this history after those that no reachable member remembers
+   */
+  public void startHistory(long wallClockSeconds) {
+    roles.startHistory(wallClockSeconds);
+    scheduleFlush();
   }
 
   /**
@@ -334,6 +380,15 @@ public final class RaftReplica {
    */
   public boolean isReplacedBy(Membership membership, LogPosition lastPosition, long commitIndex) {
     return context.admission.isReplacedBy(membership, lastPosition, commitIndex);
+  }
+
+  /**
+   * Returns whether a later history lacks the admission of this process, which then counts in no
+   * quorum until it {@linkplain #renounceAdmission renounces} that. Requires that {@link
+   * #isReplacedBy} is false.
+   */
+  public boolean isAdmissionDiscarded(Membership membership, LogPosition lastPosition) {
+    return context.admission.isDiscardedBy(membership, lastPosition);
   }
 
   /** Stops all activity. No further message is sent and no further notification is delivered. */

@@ -26,6 +26,7 @@ final class RoleMachine {
 
   private final ReplicaContext context;
   private final ElectionTimer electionTimer;
+  private final RandomGenerator random;
   private @Nullable Leader leader;
   private @Nullable Election election;
   private boolean hasRefusedCandidate;
@@ -39,6 +40,7 @@ final class RoleMachine {
 
   RoleMachine(ReplicaContext context, RandomGenerator random) {
     this.context = context;
+    this.random = random;
     electionTimer = new ElectionTimer(context, random);
   }
 
@@ -124,7 +126,7 @@ final class RoleMachine {
       }
       case TimeoutNow _ -> {
         if (leader == null && canCampaign()) {
-          startElection();
+          startElection(/* hasConfirmedSupporter= */ false);
         }
       }
       case AppendResponse response -> {
@@ -155,6 +157,17 @@ final class RoleMachine {
     if (follower != null) {
       follower.recordMatch(committedIndex);
     }
+  }
+
+  /** Records that a snapshot has replaced the whole log. */
+  void recordLogReset() {
+    if (follower != null) {
+      follower.recordLogReset();
+    }
+  }
+
+  void startHistory(long wallClockSeconds) {
+    enterTerm(HistoryNumbers.drawFirstTerm(context.getTerm(), wallClockSeconds, random), 0);
   }
 
   /** Ends a campaign or leadership without changing the term. */
@@ -218,6 +231,11 @@ final class RoleMachine {
     abandonRole();
     follower = null;
     electionTimer.recordNewTerm();
+    if (!HistoryNumbers.isSameHistory(term, context.getTerm())) {
+      // The new history may have other entries at these indexes.
+      context.securedIndex = 0;
+      context.retainedIndex = 0;
+    }
     context.termState.saveState(term, votedFor);
   }
 
@@ -334,8 +352,14 @@ final class RoleMachine {
     concludeElection();
   }
 
-  private void startElection() {
-    enterTerm(context.getTerm() + 1, context.memberId);
+  /** The term continues the history of this log only if no confirmation has intervened. */
+  private void startElection(boolean hasConfirmedSupporter) {
+    long nextTerm = context.getTerm() + 1;
+    if (hasConfirmedSupporter
+        || !HistoryNumbers.isSameHistory(nextTerm, context.log.getEntries().getLastTerm())) {
+      nextTerm = HistoryNumbers.drawFirstTerm(context.getTerm(), 0, random);
+    }
+    enterTerm(nextTerm, context.memberId);
     electionTimer.restartTimeout();
     Election startedElection = new Election(context, /* isPreVote= */ false);
     election = startedElection;
@@ -356,7 +380,7 @@ final class RoleMachine {
       return;
     }
     if (election.isPreVote()) {
-      startElection();
+      startElection(election.hasConfirmedSupporter());
     } else if (context.termState.isDurable()) {
       electionTimer.recordLeaderContact(0);
       isLastKnownLeader = true;

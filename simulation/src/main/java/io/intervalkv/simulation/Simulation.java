@@ -61,6 +61,11 @@ public final class Simulation {
 
   static final long EXPIRY_SEED_INTERVAL = 5;
 
+  /** These seeds run a {@link DataLossScenario} in place of the other workloads and faults. */
+  static final long FIRST_LOSS_SEED = 4_000_001;
+
+  static final long LOSS_SEED_INTERVAL = 14;
+
   private Simulation() {}
 
   /**
@@ -72,19 +77,25 @@ public final class Simulation {
     Trace trace = new Trace(traceOutput);
     Scheduler scheduler = new Scheduler(seed, trace);
     RandomGenerator random = scheduler.createRandom();
+    ClusterConfiguration configuration = ClusterConfiguration.drawConfiguration(random);
     SimulatedCluster cluster =
-        new SimulatedCluster(scheduler, ClusterConfiguration.drawConfiguration(random));
+        new SimulatedCluster(
+            scheduler, hasLoss(seed) ? configuration.withReplicaOnEachNode() : configuration);
     trace.printLine(cluster.getConfiguration()::toString);
     RuntimeException failure = null;
     try {
-      runPhases(
-          cluster,
-          random,
-          hasOverload(seed),
-          seed >= FIRST_OUTAGE_SEED && seed % 2 == 0,
-          hasFeed(seed),
-          hasExpiry(seed),
-          hasUpgrade(seed) ? new UpgradeScenario(cluster) : null);
+      if (hasLoss(seed)) {
+        runLosses(cluster, random);
+      } else {
+        runPhases(
+            cluster,
+            random,
+            hasOverload(seed),
+            seed >= FIRST_OUTAGE_SEED && seed % 2 == 0,
+            hasFeed(seed),
+            hasExpiry(seed),
+            hasUpgrade(seed) ? new UpgradeScenario(cluster) : null);
+      }
     } catch (RuntimeException exception) {
       failure = exception;
       trace.printLine(exception::toString);
@@ -94,6 +105,10 @@ public final class Simulation {
     trace.addCount(
         "simulation.milliseconds", TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos()));
     return new SimulationResult(seed, trace.getHash(), failure, trace.getCounters());
+  }
+
+  private static boolean hasLoss(long seed) {
+    return seed >= FIRST_LOSS_SEED && (seed - FIRST_LOSS_SEED) % LOSS_SEED_INTERVAL == 0;
   }
 
   private static boolean hasOverload(long seed) {
@@ -116,6 +131,18 @@ public final class Simulation {
   private static void checkMapsPeriodically(SimulatedCluster cluster) {
     cluster.findLatestMap();
     cluster.getScheduler().schedule(MAP_CHECK_INTERVAL_NANOS, () -> checkMapsPeriodically(cluster));
+  }
+
+  private static void runLosses(SimulatedCluster cluster, RandomGenerator random) {
+    cluster.getNodes().forEach(SimulatedNode::start);
+    CompletableFuture<Long> _ = cluster.initializeCluster();
+    cluster.waitUntilHealthy();
+    checkMapsPeriodically(cluster);
+    DataLossScenario scenario = new DataLossScenario(cluster);
+    for (int remainingCount = random.nextInt(1, 3); remainingCount > 0; remainingCount--) {
+      scenario.runPlan(DataLossScenario.Plan.drawPlan(random));
+    }
+    scenario.compareReplicas();
   }
 
   private static void runPhases(

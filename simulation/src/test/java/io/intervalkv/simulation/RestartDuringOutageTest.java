@@ -265,19 +265,19 @@ class RestartDuringOutageTest {
     verifyAndChangeValue();
   }
 
-  /** The witness may still run, and would later accept a rollback of the confirmed disk. */
+  /** The disk is intact, so the operator must only make sure that the witness has stopped. */
   @Test
-  void refusesPlainConfirmationWithoutTheWitness() {
+  void namesThePromiseThatAPlainConfirmationEnds() {
     Partition partition = startOutage(3);
     cluster.waitForResult(promiser.drainLeaderships());
     promiser.kill();
     replacePartition(partition, witness);
     promiser.start();
-    cluster.waitUntil("a suspect replica", promiser::hasSuspectReplica);
-    promiser.confirmDisk();
+    cluster.waitUntil("a promised replica", promiser::hasPromisedReplica);
     verifyNoLeader();
+    assertThat(promiser.hasSuspectReplica()).isFalse();
 
-    promiser.confirmDiskAcceptingDataLoss();
+    promiser.confirmDisk();
     verifyAndChangeValue();
   }
 
@@ -289,13 +289,13 @@ class RestartDuringOutageTest {
     arbiter.cutPower();
     cluster.getNetwork().removePartition(partition);
     verifyNoLeader();
-    assertThat(promiser.hasSuspectReplica()).isTrue();
+    assertThat(promiser.hasPromisedReplica()).isTrue();
 
     if (isWitnessRestarted) {
       restartNode(absent, Fault.SIGKILL);
       witness.start();
     } else {
-      promiser.confirmDiskAcceptingDataLoss();
+      promiser.confirmDisk();
     }
     verifyAndChangeValue();
   }
@@ -347,8 +347,8 @@ class RestartDuringOutageTest {
 
     advanceTime(RECOVERY_LIMIT);
     followers.stream()
-        .filter(SimulatedNode::hasSuspectReplica)
-        .forEach(SimulatedNode::confirmDiskAcceptingDataLoss);
+        .filter(SimulatedNode::hasPromisedReplica)
+        .forEach(SimulatedNode::confirmDisk);
     cluster.waitUntil("a leader", () -> cluster.findLeader(1).isPresent());
   }
 

@@ -43,6 +43,7 @@ final class NodeCollector {
           CounterNames.SCRUB_COMPLETION_MICROS,
           CounterNames.UNCONFIRMED_REPLICAS,
           CounterNames.SUSPECT_REPLICAS,
+          CounterNames.PROMISED_REPLICAS,
           CounterNames.CLIENT_CONNECTIONS,
           CounterNames.MAX_CLIENT_CONNECTIONS,
           CounterNames.DISK_FREE_BYTES,

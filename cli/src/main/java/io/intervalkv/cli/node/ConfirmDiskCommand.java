@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
     sortOptions = false,
     description = {
       "Let a restarted node vote although a member of its shards is unreachable.",
-      "You assert that its disk was not rolled back, and that no other process has its id. A false assertion can lose commits. It applies to this one restart."
+      "You assert that its disk was not rolled back, that no other process has its id, and that a member to which it has promised its vote has stopped or restarted. A false assertion can lose commits. It applies to this one restart."
     })
 final class ConfirmDiskCommand implements Runnable {
   @Parameters(paramLabel = "NODE", description = "The node's id, or its advertised host:port.")

@@ -197,16 +197,20 @@ final class ClusterDiagnosis {
 
   private void checkConfirmation(NodeInfo node, Map<String, Long> counters) {
     long suspectCount = counters.getOrDefault(CounterNames.SUSPECT_REPLICAS, 0L);
+    String witnessCondition =
+        counters.getOrDefault(CounterNames.PROMISED_REPLICAS, 0L) > 0
+            ? " and the member to which its log says it has promised its vote has stopped or restarted,"
+            : "";
     if (counters.getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L) > 0) {
       addFinding(
           Kind.DISK_UNCONFIRMED,
           node,
           "has restarted, and its shards wait for an unreachable member. Start that member or repair its links"
               + (suspectCount == 0
-                  ? "; or, if this node's disk was not rolled back, cloned or replaced, run 'intervalkv node confirm-disk %d'"
-                      .formatted(node.nodeId())
-                  : ". %d replicas of this node may have lost commits, and its log says why. Only if that member will never return, run 'intervalkv node confirm-disk %d --accept-data-loss'"
-                      .formatted(suspectCount, node.nodeId())));
+                  ? "; or, if this node's disk was not rolled back, cloned or replaced,%s run 'intervalkv node confirm-disk %d'"
+                      .formatted(witnessCondition, node.nodeId())
+                  : ". %d replicas of this node may have lost commits, and its log says why. Only if that member will never return,%s run 'intervalkv node confirm-disk %d --accept-data-loss'"
+                      .formatted(suspectCount, witnessCondition, node.nodeId())));
     }
     if (counters.getOrDefault(CounterNames.FALSE_CONFIRMATIONS, 0L) > 0) {
       addFinding(

@@ -47,6 +47,12 @@ public final class CounterNames {
   /** Not a total: those of the {@link #UNCONFIRMED_REPLICAS} that may have lost commits. */
   public static final String SUSPECT_REPLICAS = "suspect_replicas";
 
+  /**
+   * Not a total: those of the {@link #UNCONFIRMED_REPLICAS} whose confirmation ends a promise, and
+   * so asserts that the process which held it has ended.
+   */
+  public static final String PROMISED_REPLICAS = "promised_replicas";
+
   /** Reports of peers that remember writes which a confirmed disk lacked. */
   public static final String FALSE_CONFIRMATIONS = "false_confirmations";
 

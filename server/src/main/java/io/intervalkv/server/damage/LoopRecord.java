@@ -160,7 +160,7 @@ public final class LoopRecord implements StateStore.PositionRecorder {
     flushedPositions.merge(
         shardId,
         position,
-        (stored, _) -> stored.position().index() > position.position().index() ? stored : position);
+        (stored, _) -> position.position().isAppliedBefore(stored.position()) ? stored : position);
   }
 
   /** Forgets a deleted replica, whose position a later replica of its shard need not reach. */

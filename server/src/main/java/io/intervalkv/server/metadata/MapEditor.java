@@ -59,6 +59,12 @@ final class MapEditor {
   private final MembershipSettings settings;
   private final Proposer proposer;
 
+  /**
+   * The history number of the log. A confirmation may have discarded maps that unreachable nodes
+   * have adopted, and those must not replace the later ones.
+   */
+  private final long minEpoch;
+
   private final NonceTable nonces;
   private final NodeReports reports;
   private ClusterMap committedMap;
@@ -88,8 +94,10 @@ final class MapEditor {
       BlockingExecutor executor,
       MembershipSettings settings,
       Proposer proposer,
-      ClusterMap map) {
+      ClusterMap map,
+      long minEpoch) {
     this.context = context;
+    this.minEpoch = minEpoch;
     this.loop = new ScopedEventLoop(context.getEventLoop(), "the term of the metadata shard");
     this.settings = settings;
     this.proposer = proposer;
@@ -215,6 +223,7 @@ final class MapEditor {
       Set<Integer> gracePeriodNodeIds,
       long expiredEpoch) {
     MapDraft draft = new MapDraft(base);
+    draft.raiseEpoch(minEpoch);
     List<Optional<String>> refusals = new ArrayList<>();
     for (PendingRequest pending : requests) {
       refusals.add(Optional.ofNullable(MembershipChanges.applyRequest(draft, pending.request)));

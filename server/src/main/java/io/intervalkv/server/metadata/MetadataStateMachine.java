@@ -6,6 +6,7 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
+import io.intervalkv.raft.HistoryNumbers;
 import io.intervalkv.server.statemachine.LeaderService;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Proposer;
@@ -16,6 +17,7 @@ import io.intervalkv.server.time.LeaseRecord;
 import io.intervalkv.server.time.TimeReference;
 import io.intervalkv.storage.state.ShardState;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,7 @@ public final class MetadataStateMachine implements StateMachine {
   private final Consumer<ClusterMap> mapListener;
   private final ClusterClock clock;
   private final HostReports hostReports;
+  private final LongSupplier termSupplier;
   private @Nullable ClusterMap map;
   private LeaseRecord leases = LeaseRecord.NONE;
   private @Nullable MapEditor editor;
@@ -72,7 +75,9 @@ public final class MetadataStateMachine implements StateMachine {
       ShardState.MemoryImage image,
       Consumer<ClusterMap> mapListener,
       ClusterClock clock,
-      HostReports hostReports) {
+      HostReports hostReports,
+      LongSupplier termSupplier) {
+    this.termSupplier = termSupplier;
     this.context = context;
     this.executor = executor;
     this.settings = settings;
@@ -116,7 +121,8 @@ public final class MetadataStateMachine implements StateMachine {
   public LeaderService startLeading(Proposer proposer) {
     ClusterMap nodeMap = context.getClusterMap();
     ClusterMap latestMap = map == null || map.getEpoch() < nodeMap.getEpoch() ? nodeMap : map;
-    editor = new MapEditor(context, executor, settings, proposer, latestMap);
+    long minEpoch = HistoryNumbers.getHistoryNumber(termSupplier.getAsLong());
+    editor = new MapEditor(context, executor, settings, proposer, latestMap, minEpoch);
     ScopedEventLoop term = new ScopedEventLoop(context.getEventLoop(), "the time reference");
     reference =
         new TimeReference(

@@ -293,6 +293,9 @@ final class LoopRuntime
     status
         .counters()
         .merge(CounterNames.SUSPECT_REPLICAS, restartCheck.getSuspectCount(), Long::sum);
+    status
+        .counters()
+        .merge(CounterNames.PROMISED_REPLICAS, restartCheck.getPromisedCount(), Long::sum);
     replicas.forEach(replica -> status.replicas().add(replica.getStatus()));
     status
         .counters()
@@ -450,7 +453,8 @@ final class LoopRuntime
             image,
             node::offerMap,
             node.clock,
-            node.hostReports)
+            node.hostReports,
+            () -> Objects.requireNonNull(findReplica(shard.shardId())).getTerm())
         : new DataShard(this, prefetcher, tuning.shard(), shard, state, image);
   }
 

@@ -28,10 +28,12 @@ public final class MapDraft {
   private int lastNodeId;
   private FormatState format;
   private AccessList accessList;
+  private long epoch;
   private boolean isChanged;
 
   public MapDraft(ClusterMap base) {
     this.base = base;
+    this.epoch = base.getEpoch() + 1;
     this.format = base.getFormat();
     this.accessList = base.getAccessList();
     this.lastNodeId = base.getLastNodeId();
@@ -60,7 +62,13 @@ public final class MapDraft {
 
   /** Returns the epoch that the map has if anything changes. */
   long getEpoch() {
-    return base.getEpoch() + 1;
+    return epoch;
+  }
+
+  /** Makes the next map reach {@code minEpoch}. It must precede all other changes. */
+  public void raiseEpoch(long minEpoch) {
+    isChanged |= base.getEpoch() < minEpoch;
+    epoch = Math.max(epoch, minEpoch);
   }
 
   FormatState getFormat() {

@@ -1,11 +1,13 @@
 package io.intervalkv.server.replica;
 
+import io.intervalkv.raft.LogPosition;
 import io.intervalkv.server.peer.Peer;
 import io.intervalkv.server.peer.PeerFrame.RepairCredit;
 import io.intervalkv.server.peer.PeerFrame.RepairData;
 import io.intervalkv.server.peer.PeerFrame.RepairRequest;
 import io.intervalkv.server.peer.PeerFrame.RepairStatus;
 import java.util.ArrayDeque;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ final class RepairFetch {
   private int creditedCount;
   private boolean hasLastChunk;
   private boolean isLost;
+  private boolean isRejected;
   private long creditNanos;
   private long lastProgressNanos;
   private long lastFrameNanos;
@@ -66,6 +69,15 @@ final class RepairFetch {
     return sender.getEndpoint() == source.getEndpoint() && queryId == request.queryId();
   }
 
+  /** Fails the fetch, and drops its chunks, unless their position is valid for this replica. */
+  void verifyChunks(Predicate<LogPosition> isValid) {
+    RepairData chunk = receivedChunks.peekFirst();
+    if (chunk != null && !isValid.test(chunk.position().position())) {
+      receivedChunks.clear();
+      isRejected = true;
+    }
+  }
+
   /** Removes the next chunk, if it has arrived and its position is at most {@code maxIndex}. */
   @Nullable RepairData pollChunk(long maxIndex) {
     RepairData chunk = receivedChunks.peekFirst();
@@ -94,7 +106,8 @@ final class RepairFetch {
   boolean hasFailed(long nowNanos) {
     boolean isSilent = nowNanos - lastFrameNanos > settings.retryDelay().toNanos();
     boolean isCutOff = !hasLastChunk && (isLost || (isSilent && !source.isResponsive()));
-    return (isCutOff && writtenCount == receivedCount)
+    return isRejected
+        || (isCutOff && writtenCount == receivedCount)
         || nowNanos - lastProgressNanos > settings.progressTimeout().toNanos();
   }
 

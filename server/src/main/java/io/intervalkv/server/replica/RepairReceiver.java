@@ -178,7 +178,7 @@ final class RepairReceiver {
       sendQuery(
           step,
           peers.getPeer(raft.getLeaderId()),
-          RepairQuery.createSnapshotQuery(raft.getAppliedIndex()));
+          RepairQuery.createSnapshotQuery(raft.getMinSnapshotIndex()));
     }
   }
 
@@ -244,6 +244,7 @@ final class RepairReceiver {
     if (current.snapshotTerm != 0) {
       collectSnapshot(current, fetch);
     } else if (hasSpaceForChunk()) {
+      fetch.verifyChunks(raft::isInHistory);
       writeChunks(current, fetch);
     } else {
       endStep();
@@ -285,6 +286,9 @@ final class RepairReceiver {
       return;
     }
     listener.onInstallStarted();
+    if (raft.isStateOfEarlierHistory() && state.isReadable()) {
+      state.deleteData();
+    }
     state.installSnapshot(
         position,
         finishedStep.snapshotChunks,

@@ -401,7 +401,7 @@ final class Promiser {
   }
 
   /** A new admission is the only end of a promise that nobody can release. */
-  private void renounceAdmission() {
+  void renounceAdmission() {
     forgetPromise();
     host.countEvent("admissions_renounced");
     raft.renounceAdmission(host.getEventLoop().getRandom().nextLong());

@@ -89,7 +89,11 @@ final class ReplicaCheck {
 
   /** Returns whether a confirmation must accept a possible loss of commits. */
   boolean isSuspect() {
-    return condition == DataCondition.SUSPECT || isWitnessAbsent;
+    return condition == DataCondition.SUSPECT;
+  }
+
+  boolean isWitnessAbsent() {
+    return isWitnessAbsent;
   }
 
   void handlePromiseFrame(Peer sender, PeerFrame.PromiseFrame frame) {
@@ -135,15 +139,23 @@ final class ReplicaCheck {
       isConfirmationRequired = false;
     } else if (!isConfirmationRequired && nowNanos - waitStartNanos >= CONFIRMATION_DELAY_NANOS) {
       isConfirmationRequired = true;
-      if (isWitnessAbsent) {
-        host.countEvent("waits_for_witness");
-      }
       LOGGER.warn(
-          isWitnessAbsent
-              ? "Shard {} waits for the missing member to which this node has promised its vote. A confirmation loses nothing if that member's process has ended. See 'intervalkv status'"
-              : "Shard {} waits for an unreachable member, or for one that has no replica of it yet, because this node has restarted. See 'intervalkv status'",
-          shardId);
+          "Shard {} {}. See 'intervalkv status'",
+          shardId,
+          describeWait(condition, isWitnessAbsent ? raft.getWitnessId() : Endpoints.NONE));
     }
+  }
+
+  /** Names each condition of a confirmation, the most dangerous one first. */
+  static String describeWait(DataCondition condition, int absentWitnessId) {
+    String description =
+        condition == DataCondition.SUSPECT
+            ? "waits for an unreachable member, and may have lost commits that only that member holds, because this node's log cannot prove its end, or another of its logs is old"
+            : "waits for an unreachable member, or for one that has no replica of it yet";
+    return absentWitnessId != Endpoints.NONE
+        ? "%s. It has promised its vote to %s, whose process of that time must have ended before a confirmation"
+            .formatted(description, Endpoints.formatEndpoint(absentWitnessId))
+        : description;
   }
 
   /**
@@ -164,6 +176,7 @@ final class ReplicaCheck {
   void confirmDisk() {
     isConfirmationRequired = false;
     confirmedIncarnations.addAll(listIncarnations(collectReports()));
+    raft.startHistory(TimeUnit.MICROSECONDS.toSeconds(host.getEventLoop().getWallClockMicros()));
     raft.confirmDisk(confirmedIncarnations);
     describeDisk();
     host.countEvent("replicas_confirmed");

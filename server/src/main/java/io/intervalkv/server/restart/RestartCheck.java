@@ -221,6 +221,13 @@ public final class RestartCheck {
         .count();
   }
 
+  /** Is like {@link #getUnconfirmedCount}, but counts only those that wait for their witness. */
+  public long getPromisedCount() {
+    return replicas.stream()
+        .filter(replica -> replica.isConfirmationRequired() && replica.isWitnessAbsent())
+        .count();
+  }
+
   /**
    * Applies an operator's confirmation to the replicas that wait for it now.
    *
@@ -342,14 +349,19 @@ public final class RestartCheck {
         queryId, transport.getWitness(receiver.getEndpoint()).peerPosition.getPosition(), reports);
   }
 
-  /** Stops a replaced process that no leader reaches. */
+  /** Stops a replaced process that no leader reaches, and ends a discarded admission. */
   private void checkAdmissions(List<ReplicaReport> reports) {
     for (ReplicaReport report : reports) {
       for (ReplicaCheck replica : replicas) {
-        if (replica.shardId == report.shardId()
-            && replica.raft.isReplacedBy(
-                report.membership(), report.lastPosition(), report.commitIndex())) {
+        if (replica.shardId != report.shardId()) {
+          continue;
+        }
+        if (replica.raft.isReplacedBy(
+            report.membership(), report.lastPosition(), report.commitIndex())) {
           throw new NodeReplacedException(endpoint, replica.shardId);
+        }
+        if (replica.raft.isAdmissionDiscarded(report.membership(), report.lastPosition())) {
+          replica.promiser.renounceAdmission();
         }
       }
     }

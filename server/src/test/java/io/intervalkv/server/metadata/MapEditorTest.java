@@ -162,7 +162,8 @@ class MapEditorTest {
 
   private MapEditor createEditor() {
     Host host = new Host();
-    return new MapEditor(host, host, MembershipSettings.DEFAULT, this::commitCommand, map);
+    return new MapEditor(
+        host, host, MembershipSettings.DEFAULT, this::commitCommand, map, /* minEpoch= */ 0);
   }
 
   private long commitCommand(byte[] command) {

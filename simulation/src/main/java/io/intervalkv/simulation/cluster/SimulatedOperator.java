@@ -100,6 +100,18 @@ public final class SimulatedOperator {
         .schedule(interval.toNanos(), () -> configureClusterIdsPeriodically(interval));
   }
 
+  /** Runs each confirmation that {@code status} names, also if that loses commits. */
+  public void acceptDataLossPeriodically(Duration interval) {
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.hasSuspectReplica()) {
+        node.confirmDiskAcceptingDataLoss();
+      } else if (node.isConfirmationRequired()) {
+        node.confirmDisk();
+      }
+    }
+    cluster.getScheduler().schedule(interval.toNanos(), () -> acceptDataLossPeriodically(interval));
+  }
+
   /** From now on, the shards must recover without a confirmation unless a machine does not run. */
   public void recordEndOfFaults() {
     haveFaultsStopped = true;
@@ -108,15 +120,16 @@ public final class SimulatedOperator {
   /**
    * Confirms each disk for which {@code status} would name the command, unless it was rolled back
    * or a second process has the node's id. The operator cannot see corruption, and so confirms a
-   * corrupt disk too. A possible loss is accepted only if the logs have lost nothing, and no
-   * rollback can follow the end of a promise to a witness that may still run.
+   * corrupt disk too. A possible loss is accepted only if the logs have lost nothing. A promise to
+   * a witness that may still run is ended only once no rollback can follow.
    */
   public void confirmDisksPeriodically(Duration interval) {
     if (!haveFaultsStopped || !cluster.getNodes().stream().allMatch(SimulatedNode::isRunning)) {
       for (SimulatedNode node : cluster.getNodes()) {
-        if (node.hasSuspectReplica()
-            && !node.isMissingLogData()
-            && (haveFaultsStopped || node.getLiveEventCount("waits_for_witness") == 0)) {
+        if (node.hasPromisedReplica() && !haveFaultsStopped) {
+          continue;
+        }
+        if (node.hasSuspectReplica() && !node.isMissingLogData()) {
           node.confirmDiskAcceptingDataLoss();
         } else if (node.isConfirmationRequired() && node.isConfirmableInGoodFaith()) {
           node.confirmDisk();

@@ -80,15 +80,7 @@ final class DiskDamage {
       return false;
     }
     trace.recordEvent("node.erased_log_tails", node.getMachine());
-    node.cutPower();
-    node.stopForCorruption();
-    for (InMemoryDirectory log : node.getDisk().logDirectories()) {
-      log.eraseLastWrite((int) Draws.drawLogUniform(random, 64, 4096));
-      // A power loss can take the end record, which is not synced.
-      if (log.listFiles().contains("end")) {
-        log.deleteFile("end");
-      }
-    }
+    node.eraseLogTails(random);
     return true;
   }
 

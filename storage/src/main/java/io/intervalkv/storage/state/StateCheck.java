@@ -30,11 +30,11 @@ public record StateCheck(Map<Integer, AppliedPosition> flushedPositions) impleme
   @Override
   public @Nullable String findLostFlush(Function<byte[], byte @Nullable []> metadata) {
     for (Map.Entry<Integer, AppliedPosition> entry : flushedPositions.entrySet()) {
-      long storedIndex = readPosition(metadata, entry.getKey()).map(LogPosition::index).orElse(0L);
-      long flushedIndex = entry.getValue().position().index();
-      if (storedIndex < flushedIndex) {
+      LogPosition stored = readPosition(metadata, entry.getKey()).orElse(LogPosition.START);
+      LogPosition flushed = entry.getValue().position();
+      if (stored.isAppliedBefore(flushed)) {
         return "shard %d is at index %d, but was flushed through index %d"
-            .formatted(entry.getKey(), storedIndex, flushedIndex);
+            .formatted(entry.getKey(), stored.index(), flushed.index());
       }
     }
     return null;

@@ -144,6 +144,8 @@ final class GroupLog {
   }
 
   void resetTo(LogPosition position) {
+    // A new history may write other entries at indexes that were flushed.
+    flushedIndex = Math.min(flushedIndex, position.index());
     baseIndex = position.index();
     lastIndex = position.index();
     lastTerm = position.term();

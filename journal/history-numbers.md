@@ -1,0 +1,61 @@
+# A confirmation starts a new history
+
+## Problem
+
+A confirmed disk may have forgotten committed entries, and the terms in which they were written. The shard then reused those terms and indexes. Independent tests on real
+processes showed what a returning member did with the old ones: it [won an election and erased later commits](bugs/returning-member-discards-later-commits.md),
+[stopped both healthy nodes](bugs/returning-member-stops-healthy-nodes.md), and [kept discarded state through its repair](bugs/repair-trusts-discarded-history.md).
+Every rule of Raft assumes that a term and an index name one entry.
+
+## Options
+
+Only the last one was built.
+
+| Option | Verdict |
+|---|---|
+| A count of confirmations in the membership, and in each message | It needs a new format, so a cluster that has not finalized stays exposed. Two sides of a partition count to the same number. Each comparison of positions, also in the log's recovery, needs a third field |
+| The confirmation adds a large constant to the term | Two independent confirmations reach the same term |
+| The returning member deletes its replica, and joins as an empty one | It forgets its vote and its admission. Beside one more failure, the shard would stop although that member has lost nothing of the new history |
+| **The number is the high bits of the term** | It is replicated with each entry, and every existing comparison checks it. No encoding changes |
+
+A term has 32 bits of wall-clock seconds, 11 random bits and 20 bits that count elections. The first two parts are the history number; it is 0 until the first confirmation.
+
+## Rules
+
+| Rule | Reason |
+|---|---|
+| A confirmation enters a term of a new number | The confirmed process counts for no earlier leader, and the new entries beat all forgotten ones in elections |
+| An election draws another number if a confirmed process supports it, or if the candidate's log has no entry of the present one | So one election starts each history, and all logs with that number descend from it. A member of an old history can learn the new term, but cannot write with its number |
+| A follower whose committed entry of an earlier history contradicts the leader's log takes a snapshot, also an earlier one, and resets its log | It keeps its term and vote, and counts again at once |
+| The leader probes such a follower no lower than its commit index | Only there can the follower compare |
+| A snapshot deletes all rows and outcomes of a state from an earlier history | A repair skips outcomes by index, and compares no values |
+| A repair takes chunks only from a source in the history of its own log | The returning member is complete by its own account |
+| Another history's log stops a process only if it names the direct successor of its admission | Indexes show nothing across histories. For any other admission the process recovers again, because its own was discarded |
+| A new history resets the secured index, and a reset of the log lowers its flushed index | Both would otherwise release entries that reuse those indexes |
+| The map's epoch rises to the metadata shard's history number | Nodes adopt the highest epoch, so a returning node would spread a discarded map. The time's epochs are random, and needed nothing |
+
+Feed cursors keep their [chained checksum](change-feed.md). It expires only a cursor that has read a lost change; a history number would expire all after each truthful confirmation.
+
+## Format 6
+
+No message or file has a new field, and release 0.3.0 accepts any term and epoch. So the rules apply before a finalization too. A node that still runs 0.3.0 has its old
+faults: it can stop when it returns with discarded commits, or when another node does.
+
+## Limits
+
+- Two histories that know nothing of each other can only be ordered by clocks. The later confirmation wins if the wall clocks differ by less than the time between both. Within one second, two draw the same number with a probability of 1 in 2,048.
+- If a false confirmation leaves the old history a majority of a changed membership, both serve, and the commits of one are lost when they meet.
+- A move that only a discarded map knows is not merged into the new one. Its target deletes its replica, and the shard's membership then differs from the map. This was read, not run.
+- A snapshot from a leader that cannot commit yet may be earlier than the flushed position in the same history. A crash before the next flush then makes the loop rebuild its state.
+
+## Cost
+
+- A member that was absent during a confirmation, also a truthful one, and that needs a repair, copies the whole shard. Keeping its rows would need the index at which each history began, which is a new format.
+- After a confirmation, a term takes 9 bytes instead of 1 or 2 in that shard's messages, and twice that in each stored entry. After one of the metadata shard, each request and Raft frame has 5 to 7 more bytes for the epoch. `status` shows these large numbers.
+- Nothing else changes on the path of a commit, apart from two comparisons per event.
+
+## Wrong guesses
+
+- **"A discarded admission ends with the snapshot."** In 1 of the first 100 seeds, two running members of five kept admissions that the new history lacked, and two others restarted. The first two
+  looked replaced, so no election succeeded, and no snapshot came. They now renounce on a peer's report.
+- **"Each returning member reports a divergence."** One that restarts without a flush has forgotten its commit index, and discards the entries like any uncommitted ones. The scripted cases write until it has flushed.
