@@ -163,6 +163,48 @@ def test_refuses_oversized_writes(database, name, value_count):
     assert failure.value.code == "LIMIT_EXCEEDED"
 
 
+@pytest.mark.parametrize("has_read", [False, True])
+def test_commits_no_running_call_after_a_failed_repetition(
+    database, open_form, gateway, name, has_read
+):
+    key = IdempotencyKey("test.booking", name, b"request")
+    other_database = open_form("blocking", gateway.address)
+    failures = []
+
+    def fail(_):
+        raise KeyError
+
+    def book(transaction):
+        if has_read:
+            transaction.get(Key(name))
+        if not failures:
+            with ThreadPoolExecutor(1) as executor:
+                failures.append(executor.submit(other_database.run_idempotent, key, fail).exception())
+        transaction.put(Key(name), b"booked")
+        return b"booked"
+
+    with pytest.raises(OutcomeUnknownError):
+        database.run_idempotent(key, book)
+    assert isinstance(failures[0], KeyError)
+    assert database.run_transaction(lambda transaction: transaction.get(Key(name))) is None
+    assert database.run_idempotent(key, book).value == b"booked"
+
+
+def test_commits_a_repetition_in_a_new_process(open_database, gateway, name):
+    key = IdempotencyKey("test.booking", name, b"request")
+
+    def fail(_):
+        raise KeyError
+
+    def repeat_request():
+        with suppress(OutcomeUnknownError):
+            return open_database(gateway.address).run_idempotent(key, lambda _: b"booked")
+
+    with pytest.raises(KeyError):
+        open_database(gateway.address).run_idempotent(key, fail)
+    wait_until(repeat_request)
+
+
 def test_commits_an_idempotent_request_once(database, name):
     key = IdempotencyKey("test.booking", name, b"request")
 

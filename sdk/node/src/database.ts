@@ -1,10 +1,11 @@
 // The retry loop, and the resolution of unknown outcomes.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { DatabaseError, decodeError, describeError, type ErrorCode } from './errors.js';
+import { FenceCheck, type KnownFences } from './fences.js';
 import { GatewayPool } from './gateways.js';
 import * as proto from './generated/gateway.js';
 import { CallError } from './grpc.js';
-import { AttemptAborted, Stream, StreamBroken } from './stream.js';
+import { AttemptAborted, CallFenced, Stream, StreamBroken } from './stream.js';
 import { TlsDirectory } from './tls.js';
 import { Transaction } from './transaction.js';
 import {
@@ -19,6 +20,7 @@ import {
   type IdempotentResult,
 } from './types.js';
 
+const TOKEN_LENGTH = 33;
 const MAX_TIMEOUT_MS = 120_000;
 const MAX_BACKOFF_MS = 50;
 const FEED_POLL_INTERVAL_MS = 100;
@@ -47,6 +49,7 @@ export interface TransactionOptions extends CallOptions {
 export class Database {
   readonly #gateways: GatewayPool;
   readonly #timeoutMs: number;
+  readonly #knownFences: KnownFences = new Map();
   #sessionToken = '';
 
   private constructor(gateways: GatewayPool, timeoutMs: number) {
@@ -110,8 +113,10 @@ export class Database {
     }
     const idempotencyKey = { scope, name, request: encodeBytes(request) };
     const causes: string[] = [];
+    const fenceCheck = new FenceCheck(this.#knownFences, scope, name);
     for (;;) {
       const stream = this.#createStream({ idempotencyKey }, options, deadline);
+      stream.fenceCheck = fenceCheck;
       try {
         return await commitRequest(stream, body);
       } catch (error) {
@@ -122,7 +127,9 @@ export class Database {
         if (stream.isSettled) throw error;
         // The last cause is often only the timeout, so the first one is kept too.
         causes.splice(1, 1, describeError(error));
-        if (hasCode(error, 'PERMISSION_DENIED') || !(await this.#waitForRetry(deadline))) {
+        const isRefused =
+          hasCode(error, 'PERMISSION_DENIED') || stream.lastFailure instanceof CallFenced;
+        if (isRefused || !(await this.#waitForRetry(deadline))) {
           const message = `repeat the request "${name}": ${causes.join('; last: ')}`;
           throw new DatabaseError('OUTCOME_UNKNOWN', message, { cause: error });
         }
@@ -270,7 +277,8 @@ export class Database {
   }
 
   readonly #observeToken = (token = ''): void => {
-    if (token > this.#sessionToken) this.#sessionToken = token;
+    // The suffix names a fence, which it would let the running calls pass.
+    if (token > this.#sessionToken) this.#sessionToken = token.slice(0, TOKEN_LENGTH);
   };
 
   /** Returns the deadline of a new call. */

@@ -1,5 +1,6 @@
 // One Transact stream, which carries all attempts of a transaction.
 import { DatabaseError, decodeError, describeError } from './errors.js';
+import type { FenceCheck } from './fences.js';
 import type { GatewayPool } from './gateways.js';
 import * as proto from './generated/gateway.js';
 import { type Call, CallError, MAX_MESSAGE_BYTES } from './grpc.js';
@@ -9,6 +10,9 @@ const DEADLINE_MARGIN_MS = 1000;
 
 /** Unwinds a body, because the gateway has begun another attempt on the same stream. */
 export class AttemptAborted extends Error {}
+
+/** A later call with the idempotency key may have reported that the request cannot commit. */
+export class CallFenced extends Error {}
 
 /** The stream ended without an answer. */
 export class StreamBroken extends Error {}
@@ -24,6 +28,7 @@ export class Stream {
   lastFailure: unknown;
   /** Why the call's previous stream broke, which explains a timeout before this one opens. */
   earlierCause = '';
+  fenceCheck: FenceCheck | undefined;
   readonly #gateways: GatewayPool;
   readonly #gatewayIndex: number;
   readonly #options: proto.TransactionOptions;
@@ -61,10 +66,16 @@ export class Stream {
   }
 
   #checkResponse(response: proto.TransactResponse): proto.TransactResponse {
-    const { rows, retry, committed, rolledBack, error } = response;
+    const { rows, retry, committed, rolledBack, error, fence } = response;
     this.transactionId = response.transactionId ?? '';
     // Other responses may echo a token of the caller that the cluster has not accepted.
     if (rows || committed) this.#observeToken(response.sessionToken);
+    if (fence && this.fenceCheck?.recordFence(fence) === false && retry) {
+      // A rollback would write a fence, which would stop the next repetition too.
+      this.close();
+      this.hasEnded = true;
+      throw new CallFenced('a call with this key has failed, possibly after this one began');
+    }
     if (retry) {
       this.#retryCount++;
       throw new AttemptAborted(`the attempt has aborted with ${retry.reason}, and runs again`);
@@ -96,6 +107,10 @@ export class Stream {
           'UNAVAILABLE',
           this.earlierCause || 'the timeout expired before the first request',
         );
+      }
+      if (this.fenceCheck?.mayHaveOutlivedFence()) {
+        this.hasEnded = true;
+        throw new CallFenced('the call is so old that a later use of its key may have expired');
       }
       request.options = { ...this.#options, timeoutMs };
     }

@@ -20,12 +20,14 @@ from intervalkv._errors import (
     UnavailableError,
     decode_error,
 )
+from intervalkv._fences import FenceCheck, KnownFences
 from intervalkv._gateways import GatewayPool, Runtime
 from intervalkv._grpc import CallError
 from intervalkv._stream import (
     CERTIFICATE_REFUSALS,
     AttemptAborted,
     AttemptEnded,
+    CallFenced,
     RequestReplayed,
     Stream,
     StreamBroken,
@@ -45,6 +47,7 @@ T = TypeVar("T")
 Response = TypeVar("Response", pb.GetOutcomeResponse, pb.ReadChangesResponse)
 Body = Callable[[AsyncTransaction], Awaitable[T]]
 
+_TOKEN_LENGTH = 33
 _MAX_TIMEOUT_SECONDS = 120
 _MAX_BACKOFF_SECONDS = 0.05
 _FEED_POLL_INTERVAL_SECONDS = 0.1
@@ -75,6 +78,7 @@ class AsyncDatabase:
         self._gateways = GatewayPool(addresses, tls, self._runtime)
         self._session_token = ""
         self._token_lock = threading.Lock()
+        self._known_fences = KnownFences()
 
     @property
     def session_token(self) -> str:
@@ -119,8 +123,10 @@ class AsyncDatabase:
             # An earlier call with the key may have committed.
             raise OutcomeUnknownError(f"repeat the request {key.name!r}: {error}") from error
         causes: list[str] = []
+        fence_check = FenceCheck(self._known_fences, key.scope, key.name)
         while True:
             stream = self._create_stream(options, deadline, after)
+            stream.fence_check = fence_check
             try:
                 return await _commit_request(stream, body)
             except (Exception, AttemptEnded) as error:
@@ -133,7 +139,7 @@ class AsyncDatabase:
                     raise
                 # The last cause is often only the timeout, so the first one is kept too.
                 causes[1:] = [str(failure or error)]
-                is_refused = isinstance(failure, PermissionDeniedError)
+                is_refused = isinstance(failure, PermissionDeniedError | CallFenced)
                 if is_refused or not await self._wait_for_retry(deadline):
                     message = f"repeat the request {key.name!r}: {'; last: '.join(causes)}"
                     raise OutcomeUnknownError(message) from None
@@ -261,8 +267,9 @@ class AsyncDatabase:
         return Stream(self._gateways, options, deadline, self._observe_token)
 
     def _observe_token(self, token: str) -> None:
+        # The suffix names a fence, which it would let the running calls pass.
         with self._token_lock:
-            self._session_token = max(self._session_token, token)
+            self._session_token = max(self._session_token, token[:_TOKEN_LENGTH])
 
     def _start_call(self, timeout: float | None) -> float:
         """Returns the deadline of a new call."""

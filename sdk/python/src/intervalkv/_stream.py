@@ -12,6 +12,7 @@ from intervalkv._errors import (
     UnavailableError,
     decode_error,
 )
+from intervalkv._fences import FenceCheck
 from intervalkv._gateways import GatewayPool
 from intervalkv._grpc import MAX_MESSAGE_BYTES, Call, CallError, Connection
 
@@ -36,6 +37,10 @@ class RequestReplayed(AttemptEnded):
         self.committed = committed
 
 
+class CallFenced(AttemptEnded):
+    """A later call with the idempotency key may have reported that the request cannot commit."""
+
+
 class StreamBroken(AttemptEnded):
     """The stream ended without an answer."""
 
@@ -56,6 +61,7 @@ class Stream:
         self.last_failure: BaseException | None = None
         # Why the call's previous stream broke, which explains a timeout before this one opens.
         self.earlier_cause = ""
+        self.fence_check: FenceCheck | None = None
         self._gateways = gateways
         self._gateway_index = gateways.index
         self._options = options
@@ -80,6 +86,13 @@ class Stream:
 
     def _check_response(self, response: pb.TransactResponse) -> pb.TransactResponse:
         self.transaction_id = response.transaction_id
+        if self.fence_check and response.HasField("fence"):
+            is_earlier = self.fence_check.record_fence(response.fence)
+            if not is_earlier and response.HasField("retry"):
+                # A rollback would write a fence, which would stop the next repetition too.
+                self.close()
+                self.has_ended = True
+                raise CallFenced("a call with this key has failed, possibly after this one began")
         match response.WhichOneof("result"):
             case "rows":
                 # Other responses may echo a token of the caller that the cluster has not accepted.
@@ -113,6 +126,9 @@ class Stream:
                 raise UnavailableError(
                     self.earlier_cause or "the timeout expired before the first request"
                 )
+            if self.fence_check and self.fence_check.may_have_outlived_fence():
+                self.has_ended = True
+                raise CallFenced("the call is so old that a later use of its key may have expired")
             request.options.CopyFrom(self._options)
             request.options.timeout_ms = int(timeout * 1000)
         message = request.SerializeToString()

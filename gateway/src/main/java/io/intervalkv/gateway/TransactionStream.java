@@ -15,8 +15,10 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.TransactionResult;
+import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.gateway.v1.Committed;
 import io.intervalkv.gateway.v1.Error.Code;
+import io.intervalkv.gateway.v1.Fence;
 import io.intervalkv.gateway.v1.Read;
 import io.intervalkv.gateway.v1.Rollback;
 import io.intervalkv.gateway.v1.Rows;
@@ -69,6 +71,9 @@ final class TransactionStream implements GatewayCall {
           null,
           "a call with this idempotency key has failed, possibly after this request was sent");
 
+  /** A repetition may reach any loop. A receipt names the key and the version of its fence. */
+  private static final FenceAges FENCE_AGES = new FenceAges();
+
   private final Database database;
   private final CallBudget.Account account;
   private final CallTimer timer;
@@ -82,6 +87,8 @@ final class TransactionStream implements GatewayCall {
   private boolean hasExecutedRequest;
   private boolean mayPrecedeFence;
   private String fenceReceipt = "";
+  private long fenceVersion;
+  private @Nullable IdempotencyKey idempotencyKey;
   private boolean isRetryUnanswered;
   private @Nullable SessionToken callerToken;
   private int retryCount;
@@ -228,7 +235,7 @@ final class TransactionStream implements GatewayCall {
       state = State.IDLE;
       return;
     }
-    IdempotencyKey idempotencyKey = options.idempotencyKey();
+    idempotencyKey = options.idempotencyKey();
     timer.cancelTimeout(); // The client enforces the timeout from here on.
     state = State.BUSY;
     String tokenText = message.getSessionToken();
@@ -263,6 +270,7 @@ final class TransactionStream implements GatewayCall {
                 String receipt = FenceReceipts.createReceipt(rows.getFirst());
                 mayPrecedeFence = !tokenText.endsWith(receipt);
                 fenceReceipt = mayPrecedeFence ? receipt : "";
+                fenceVersion = rows.getFirst().writeVersion();
               }
               return transaction;
             });
@@ -295,7 +303,15 @@ final class TransactionStream implements GatewayCall {
     retryCount++;
     isRetryUnanswered = true;
     memory.releaseBytes();
-    sendResponse(TransactResponse.newBuilder().setRetry(Responses.encodeAbort(cause)));
+    TransactResponse.Builder response =
+        TransactResponse.newBuilder().setRetry(Responses.encodeAbort(cause));
+    if (cause.equals(FENCE_ABORT)) {
+      response.setFence(
+          Fence.newBuilder()
+              .setVersion(fenceVersion)
+              .setKnownMs(FENCE_AGES.measureAgeMillis(fenceReceipt)));
+    }
+    sendResponse(response);
   }
 
   private void executeRequest(EncodedRequest encodedRequest) {
@@ -435,6 +451,11 @@ final class TransactionStream implements GatewayCall {
   private void closeAfterFence(TransactResponse.@Nullable Builder lastResponse) {
     if (lastResponse != null && lastResponse.hasError()) {
       lastResponse.setError(lastResponse.getError().toBuilder().setSettled(true));
+    }
+    if (lastResponse != null && idempotencyKey != null) {
+      lastResponse.setFence(
+          Fence.newBuilder()
+              .setVersion(ToolAccess.getAccess(database).getPrecedingFenceVersion(idempotencyKey)));
     }
     closeStream(lastResponse);
   }

@@ -8,19 +8,21 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes a value as one tag byte and a payload: a byte string, one that follows its 64-bit TTL or
- * expiry time, or a 64-bit counter. Messages, logs and rows all carry values in this form.
+ * Encodes a value as one tag byte and a payload: a byte string, one that follows its 64-bit TTL,
+ * expiry time or digest extension, or a 64-bit counter. Messages, logs and rows all carry values in
+ * this form.
  */
 public final class TaggedValues {
-  private static final int EXPIRING_HEADER_BYTES = 1 + Long.BYTES;
+  private static final int HEADER_BYTES = 1 + Long.BYTES;
 
   public static final int COUNTER_BYTES = 1 + Long.BYTES;
-  public static final int MAX_TAGGED_BYTES = EXPIRING_HEADER_BYTES + Limits.MAX_VALUE_BYTES;
+  public static final int MAX_TAGGED_BYTES = HEADER_BYTES + Limits.MAX_VALUE_BYTES;
 
   private static final byte BYTE_STRING_TAG = 0;
   private static final byte COUNTER_TAG = 1;
   private static final byte TTL_TAG = 2;
   private static final byte EXPIRY_TIME_TAG = 3;
+  private static final byte DIGEST_EXTENSION_TAG = 4;
 
   /** About 100 years. */
   public static final long MAX_TTL_MICROS = TimeUnit.DAYS.toMicros(36_500);
@@ -43,18 +45,37 @@ public final class TaggedValues {
 
   /** Encodes a byte string that expires {@code ttlMicros} after its commit. */
   public static byte[] encodeWithTtl(byte[] value, long ttlMicros) {
-    return encodeExpiring(TTL_TAG, ttlMicros, value);
+    return encodeWithHeader(TTL_TAG, ttlMicros, value);
   }
 
   /** Encodes a byte string that expires at the cluster time {@code expiryMicros}. */
   public static byte[] encodeWithExpiryTime(byte[] value, long expiryMicros) {
-    return encodeExpiring(EXPIRY_TIME_TAG, expiryMicros, value);
+    return encodeWithHeader(EXPIRY_TIME_TAG, expiryMicros, value);
   }
 
-  private static byte[] encodeExpiring(byte tag, long micros, byte[] value) {
-    return ByteBuffer.allocate(EXPIRING_HEADER_BYTES + value.length)
+  /** Encodes the row of an idempotency key, with the part of its digest that format 6 lacks. */
+  public static byte[] encodeWithDigestExtension(byte[] value, long extension) {
+    return encodeWithHeader(DIGEST_EXTENSION_TAG, extension, value);
+  }
+
+  /** Returns whether {@code tagged} has a digest extension that differs from {@code extension}. */
+  public static boolean hasOtherDigestExtension(byte[] tagged, long extension) {
+    return hasHeader(tagged)
+        && tagged[0] == DIGEST_EXTENSION_TAG
+        && ByteBuffer.wrap(tagged).getLong(1) != extension;
+  }
+
+  /** Returns whether 64 bits precede the byte string of {@code tagged}, which needs format 7. */
+  public static boolean hasHeader(byte[] tagged) {
+    return tagged.length >= HEADER_BYTES
+        && tagged[0] >= TTL_TAG
+        && tagged[0] <= DIGEST_EXTENSION_TAG;
+  }
+
+  private static byte[] encodeWithHeader(byte tag, long header, byte[] value) {
+    return ByteBuffer.allocate(HEADER_BYTES + value.length)
         .put(tag)
-        .putLong(micros)
+        .putLong(header)
         .put(value)
         .array();
   }
@@ -62,7 +83,7 @@ public final class TaggedValues {
   /** Returns whether {@code tagged} is a byte string, with no expiry or with a valid one. */
   public static boolean isByteString(byte[] tagged) {
     if (!isExpiring(tagged)) {
-      return tagged.length > 0 && tagged[0] == BYTE_STRING_TAG;
+      return hasHeader(tagged) || (tagged.length > 0 && tagged[0] == BYTE_STRING_TAG);
     }
     long micros = ByteBuffer.wrap(tagged).getLong(1);
     return micros > 0 && micros <= (tagged[0] == TTL_TAG ? MAX_TTL_MICROS : MAX_EXPIRY_MICROS);
@@ -71,7 +92,7 @@ public final class TaggedValues {
   /** Returns whether {@code tagged} has a TTL or an expiry time. Null is a delete. */
   public static boolean isExpiring(byte @Nullable [] tagged) {
     return tagged != null
-        && tagged.length >= EXPIRING_HEADER_BYTES
+        && tagged.length >= HEADER_BYTES
         && (tagged[0] == TTL_TAG || tagged[0] == EXPIRY_TIME_TAG);
   }
 
@@ -87,9 +108,9 @@ public final class TaggedValues {
     return row.put(0, EXPIRY_TIME_TAG).putLong(1, commitMicros + row.getLong(1)).array();
   }
 
-  /** Returns a row's value for a reader of {@code formatVersion}. Format 6 has no expiry time. */
+  /** Returns a row's value for a reader of {@code formatVersion}. Format 6 has no header. */
   public static byte[] convertToFormat(byte[] tagged, int formatVersion) {
-    return formatVersion < FormatRange.VERSION_7 && isExpiring(tagged)
+    return formatVersion < FormatRange.VERSION_7 && hasHeader(tagged)
         ? encodeByteString(decodeByteString(tagged))
         : tagged;
   }
@@ -107,7 +128,7 @@ public final class TaggedValues {
 
   /** Returns the size that counts toward the value limit. */
   public static int getValueBytes(byte[] tagged) {
-    return tagged.length - (isExpiring(tagged) ? EXPIRING_HEADER_BYTES : 1);
+    return tagged.length - (hasHeader(tagged) ? HEADER_BYTES : 1);
   }
 
   public static boolean isCounter(byte[] tagged) {

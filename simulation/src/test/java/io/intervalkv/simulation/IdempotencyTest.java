@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
@@ -18,10 +19,13 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.Value;
+import io.intervalkv.client.internal.attempt.AccessSet;
+import io.intervalkv.client.internal.attempt.AttemptState;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.LimitExceededException;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -34,11 +38,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scopes of idempotency keys, and repetitions that race with an earlier attempt. */
 class IdempotencyTest extends ScriptedClusterFixture {
@@ -86,6 +92,25 @@ class IdempotencyTest extends ScriptedClusterFixture {
         .startsWith("01ff0cd5516820dece2cc3");
     assertThat(cluster.waitForResult(database.beginTransaction().getAsync(key.getRowKey())))
         .contains(HexFormat.of().parseHex("f56033c55c05f43f62696e203137"));
+  }
+
+  /** The changed extension stands for that of another request with the same first 64 bits. */
+  @Test
+  void refusesARequestWithOnlyTheSameShortDigest() {
+    assertThat(commitResult(OPTIONS, "bin 17")).isEqualTo("bin 17");
+    Key rowKey = Objects.requireNonNull(OPTIONS.idempotencyKey()).getRowKey();
+    Transaction transaction = database.beginTransaction();
+    var _ = cluster.waitForResult(transaction.getAsync(rowKey));
+    AccessSet accesses = ((AttemptState) transaction).accesses;
+    byte[] row = accesses.findReadValue(rowKey).clone();
+    assertThat(TaggedValues.hasHeader(row)).isTrue();
+    row[1] ^= 1;
+    accesses.addOverwrite(rowKey, row);
+    assertThat(cluster.waitForResult(transaction.commitAsync()))
+        .isInstanceOf(CommitResult.Committed.class);
+
+    assertThat(waitForError(runRequest(OPTIONS, this::bookSlot)))
+        .isInstanceOf(IdempotencyMismatchException.class);
   }
 
   @Test
@@ -152,6 +177,43 @@ class IdempotencyTest extends ScriptedClusterFixture {
     Key rowKey = Objects.requireNonNull(OPTIONS.idempotencyKey()).getRowKey();
     commitWrites(transaction -> transaction.restoreRow(rowKey, null));
 
+    serviceReply.complete(true);
+
+    assertThat(waitForError(firstCall))
+        .isInstanceOf(UnsettledRequestException.class)
+        .hasStackTraceContaining("may have expired");
+    assertThat(readFreeSlots()).isEqualTo(1);
+  }
+
+  /** The machine's clocks omit the suspension, which begins before or after the first read. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsNoSuspendedCallAfterTheFenceOfARepetitionHasExpired(boolean hasRead) {
+    commitWrites(transaction -> transaction.putCounter(FREE_SLOTS, 1));
+    SimulatedClient firstClient = cluster.startClient();
+    Database session = cluster.waitForResult(firstClient.connect(DatabaseOptions.DEFAULT));
+    FrameRule rule =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> !hasRead && frame.source().equals(firstClient.getMachine()));
+    CompletableFuture<Boolean> serviceReply = new CompletableFuture<>();
+    var firstCall =
+        session.runTransactionAsync(
+            OPTIONS.withTimeout(Duration.ofHours(1)),
+            ResultCodec.STRING,
+            transaction -> serviceReply.thenCompose(_ -> bookSlot(transaction)));
+    cluster.getScheduler().advanceTime(Duration.ofMillis(100));
+    assertThat(serviceReply.getNumberOfDependents() > 0).isEqualTo(hasRead);
+    assertThat(waitForError(runRequest(OPTIONS, this::refuseBooking))).isSameAs(refusal);
+
+    Duration suspension = Duration.ofSeconds(Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS + 200);
+    Key rowKey = Objects.requireNonNull(OPTIONS.idempotencyKey()).getRowKey();
+    commitWrites(transaction -> transaction.restoreRow(rowKey, null));
+    firstClient.getLoop().pause(suspension);
+    cluster.getScheduler().advanceTime(suspension.minusMillis(1));
+    firstClient.getMachine().advanceClocks(-TimeUnit.MICROSECONDS.convert(suspension));
+    rule.releaseFrames();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(1));
     serviceReply.complete(true);
 
     assertThat(waitForError(firstCall))

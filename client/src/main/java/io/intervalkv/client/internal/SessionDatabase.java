@@ -48,7 +48,7 @@ final class SessionDatabase implements Database {
   SessionDatabase(Session session) {
     this.session = session;
     this.services = new TransactionServices(session);
-    this.administration = new SessionAdministration(session);
+    this.administration = new SessionAdministration(session, services::getPrecedingFenceVersion);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.intervalkv.client.tooling;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOverloadedException;
+import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import java.time.Duration;
@@ -29,6 +30,12 @@ public interface ToolAccess {
 
   /** Estimates the cluster time from the latest replies, in microseconds. Sends no request. */
   long estimateClusterMicros();
+
+  /**
+   * Returns a version at or below which each fence of {@code key} precedes any call that begins
+   * now. Sends no request, and may be called on the session's loop.
+   */
+  long getPrecedingFenceVersion(IdempotencyKey key);
 
   /** Sends no request. */
   RestoreRun createRestoreRun();

@@ -18,11 +18,11 @@ class IdempotencyRowSizeTest {
   private static final int ROW_COUNT = 100_000;
   private static final int PARTITION_BYTES = 12;
 
-  /** The tag of a byte string, the digest, and a result of 8 bytes. */
-  private static final int VALUE_BYTES = 1 + 8 + 8;
+  /** The tag, the two halves of the digest, and a result of 8 bytes. */
+  private static final int VALUE_BYTES = 1 + 16 + 8;
 
   @Test
-  void storesARowInAtMost60Bytes(@TempDir Path directory) {
+  void storesARowInAtMost68Bytes(@TempDir Path directory) {
     SplittableRandom random = new SplittableRandom(1);
     SeededRuntime runtime = new SeededRuntime(random.split());
     try (RocksDbResources resources = new RocksDbResources(512L << 20);
@@ -47,6 +47,6 @@ class IdempotencyRowSizeTest {
     File[] tables =
         Objects.requireNonNull(directory.toFile().listFiles((_, name) -> name.endsWith(".sst")));
     assertThat(Arrays.stream(tables).mapToLong(File::length).sum())
-        .isBetween((long) (PARTITION_BYTES + VALUE_BYTES) * ROW_COUNT, 60L * ROW_COUNT);
+        .isBetween((long) (PARTITION_BYTES + VALUE_BYTES) * ROW_COUNT, 68L * ROW_COUNT);
   }
 }

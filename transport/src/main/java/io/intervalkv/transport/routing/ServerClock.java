@@ -1,6 +1,7 @@
 package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.runtime.EventLoop;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,10 +20,15 @@ final class ServerClock {
 
   private static final long MIN_SAMPLE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
+  private static final long NO_OFFSET = Long.MIN_VALUE;
+
   private final EventLoop loop;
 
   /** The highest recent report minus the monotonic time {@link #offsetNanos} of its arrival. */
   private long offsetMicros;
+
+  /** A copy of {@link #offsetMicros} for other threads. */
+  private volatile long sharedOffsetMicros = NO_OFFSET;
 
   private long offsetNanos;
 
@@ -48,6 +54,7 @@ final class ServerClock {
         || newOffsetMicros > offsetMicros
         || nowNanos - offsetNanos > MAX_SAMPLE_AGE_NANOS) {
       offsetMicros = newOffsetMicros;
+      sharedOffsetMicros = newOffsetMicros;
       offsetNanos = nowNanos;
     }
     // The replies of one packet share one read of the wall clock.
@@ -80,6 +87,13 @@ final class ServerClock {
       latestMicros = Math.max(latestMicros, serverMicros + suspendedMicros);
     }
     return latestMicros - serverMicros > MAX_ID_LAG_MICROS ? latestMicros : serverMicros;
+  }
+
+  OptionalLong estimateMicrosAt(long monotonicNanos) {
+    long offset = sharedOffsetMicros;
+    return offset == NO_OFFSET
+        ? OptionalLong.empty()
+        : OptionalLong.of(monotonicNanos / 1000 + offset);
   }
 
   /** Returns the local wall clock until a node has reported the cluster time. */

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +65,7 @@ public final class ShardRouter implements ShardRequester {
   private final Map<Integer, AvailabilityProbe> probesByShardId = new HashMap<>();
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
-  private ClusterMap map;
+  private volatile ClusterMap map;
   private @Nullable ClusterMapLoader initialLoader;
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
@@ -189,6 +190,14 @@ public final class ShardRouter implements ShardRequester {
   /** Returns the cluster time, or the local time until a node has reported one. */
   public long getServerMicros() {
     return clock.getServerMicros();
+  }
+
+  /**
+   * Returns the cluster time at a recent {@code monotonicNanos}, once a node has reported it. A
+   * suspension of this machine can only make it too early. Thread-safe.
+   */
+  public OptionalLong estimateServerMicrosAt(long monotonicNanos) {
+    return clock.estimateMicrosAt(monotonicNanos);
   }
 
   /** Returns whether a node has reported the cluster time in the last 10 s. */

@@ -5,6 +5,7 @@ import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
+import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.PermissionDeniedException;
 import io.intervalkv.client.PinnedSnapshot;
@@ -16,6 +17,7 @@ import io.intervalkv.client.internal.snapshot.PinCall;
 import io.intervalkv.client.internal.snapshot.PinnedSnapshotHandle;
 import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.access.AccessLevel;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
@@ -30,14 +32,22 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Implements the administrative methods of a session. */
 public final class SessionAdministration implements Administration, ToolAccess {
   private final Session session;
+  private final ToLongFunction<Key> precedingFenceVersions;
 
-  public SessionAdministration(Session session) {
+  public SessionAdministration(Session session, ToLongFunction<Key> precedingFenceVersions) {
     this.session = session;
+    this.precedingFenceVersions = precedingFenceVersions;
+  }
+
+  @Override
+  public long getPrecedingFenceVersion(IdempotencyKey key) {
+    return precedingFenceVersions.applyAsLong(key.getRowKey());
   }
 
   @Override

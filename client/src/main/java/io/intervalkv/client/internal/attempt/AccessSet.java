@@ -123,6 +123,12 @@ public final class AccessSet {
     distinctScanCount += isRepetition ? 0 : 1;
   }
 
+  /** Returns the tagged value that a completed read has found, or null. */
+  public synchronized byte @Nullable [] findReadValue(Key key) {
+    KeyEntry entry = entriesByKey.get(key);
+    return entry == null || entry.read == null ? null : entry.read.value();
+  }
+
   /** Buffers a tagged value, which nobody may modify; null deletes the key. */
   public synchronized void addOverwrite(Key key, byte @Nullable [] value) {
     KeyEntry entry = entriesByKey.get(key);

@@ -31,6 +31,10 @@ public abstract class AttemptState {
   public final IntentSet intents;
   public final ConsistentReader reader;
   public final Admission admission;
+
+  /** The attempt commits only if its id was created before this cluster time. */
+  public volatile long idDeadlineMicros = Long.MAX_VALUE;
+
   private volatile @Nullable TransactionId id;
   private boolean areCallsCancelled;
 

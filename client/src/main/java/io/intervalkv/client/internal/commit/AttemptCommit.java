@@ -135,10 +135,11 @@ public final class AttemptCommit {
     }
     long nowNanos = session.getNowNanos();
     // The id shows a suspension of this machine, during which the monotonic clock stops.
-    long idAgeMicros =
-        session.getRouter().getCreationMicros()
-            - attempt.getOrCreateId().attemptId().creationMicros();
-    if (nowNanos >= attempt.expiryNanos || idAgeMicros > MAX_ID_AGE_MICROS) {
+    long creationMicros = attempt.getOrCreateId().attemptId().creationMicros();
+    long idAgeMicros = session.getRouter().getCreationMicros() - creationMicros;
+    if (nowNanos >= attempt.expiryNanos
+        || idAgeMicros > MAX_ID_AGE_MICROS
+        || creationMicros >= attempt.idDeadlineMicros) {
       return new CommitResult.Aborted(
           AbortReason.TRANSACTION_TOO_OLD, null, AttemptState.EXPIRY_DETAIL);
     }

@@ -42,6 +42,8 @@ import org.slf4j.LoggerFactory;
 
 /** One attempt of a transaction. Public methods may be called on any thread. */
 public final class Attempt extends AttemptState implements Transaction, TracedTransaction {
+  volatile boolean hasExpiringWrite;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(Attempt.class);
 
   /**
@@ -192,6 +194,7 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
     checkWritable(key);
     checkValue(value);
     accesses.addOverwrite(key, Values.encodeWithTtl(value, ttl));
+    hasExpiringWrite = true;
   }
 
   @Override
@@ -199,12 +202,18 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
     checkWritable(key);
     checkValue(value);
     accesses.addOverwrite(key, Values.encodeWithExpiryTime(value, expiryTime));
+    hasExpiringWrite = true;
   }
 
   /** Like {@link #put(Key, byte[])}, but also in the reserved namespaces. */
   void putReserved(Key key, byte[] value) {
     checkValue(value);
     accesses.addOverwrite(key, TaggedValues.encodeByteString(value));
+  }
+
+  void putWithDigestExtension(Key key, byte[] value, long extension) {
+    checkValue(value);
+    accesses.addOverwrite(key, TaggedValues.encodeWithDigestExtension(value, extension));
   }
 
   private static void checkValue(byte[] value) {

@@ -7,9 +7,12 @@ import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Digests;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.codec.FormatRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,10 @@ public final class IdempotencyRows {
   private final List<Key> keys;
   private final byte[] fingerprint;
   private final byte[] digest;
+
+  /** The next 64 bits of the digest. Without them, 2^32 steps find two requests with one digest. */
+  private final long digestExtension;
+
   private final boolean ownsUnscopedName;
   private final long clusterId;
 
@@ -48,10 +55,10 @@ public final class IdempotencyRows {
     this.fingerprint = key.getFingerprint();
     this.namedKey = key.getNamedKey();
     this.keys = List.of(key.getRowKey(), namedKey, namedKey.withSort(new byte[0]));
-    this.digest =
-        Arrays.copyOf(
-            Digests.computeDigest(concatenateBytes(namedKey.encodeToBytes(), fingerprint)),
-            DIGEST_BYTES);
+    byte[] wholeDigest =
+        Digests.computeDigest(concatenateBytes(namedKey.encodeToBytes(), fingerprint));
+    this.digest = Arrays.copyOf(wholeDigest, DIGEST_BYTES);
+    this.digestExtension = ByteBuffer.wrap(wholeDigest).getLong(DIGEST_BYTES);
   }
 
   /** Returns the keys of the present row, and of those of earlier releases, all on one shard. */
@@ -76,19 +83,22 @@ public final class IdempotencyRows {
   }
 
   /**
-   * Returns the encoded result in a row from {@link #findResultRow}.
+   * Returns the encoded result in a row from {@link #findResultRow}, which {@code attempt} has
+   * read.
    *
    * @throws IdempotencyMismatchException if the row has another fingerprint
    * @throws UnsettledRequestException if the row is unscoped, and may belong to another operation
    */
-  byte[] extractResult(VersionedValue row) {
+  byte[] extractResult(Attempt attempt, VersionedValue row) {
     boolean isScoped = !row.key().equals(keys.get(2));
     byte[] header = createHeader(row.key());
     byte[] bytes = row.value().orElseThrow();
     if (bytes.length < header.length || (!row.key().equals(keys.get(0)) && bytes[0] != header[0])) {
       throw new DatabaseException("the row " + row.key() + " is no result of an idempotency key");
     }
-    if (!hasPrefix(bytes, header)) {
+    byte[] tagged = Objects.requireNonNull(attempt.accesses.findReadValue(row.key()));
+    if (!hasPrefix(bytes, header)
+        || TaggedValues.hasOtherDigestExtension(tagged, digestExtension)) {
       throw new IdempotencyMismatchException(namedKey, row.writeVersion());
     }
     if (!isScoped && !ownsUnscopedName) {
@@ -117,7 +127,13 @@ public final class IdempotencyRows {
   }
 
   void writeResult(Attempt attempt, byte[] encodedResult) {
-    attempt.putReserved(keys.get(0), concatenateBytes(digest, encodedResult));
+    byte[] row = concatenateBytes(digest, encodedResult);
+    if (attempt.session.getRouter().getClusterMap().getFormat().activeVersion()
+        >= FormatRange.VERSION_7) {
+      attempt.putWithDigestExtension(keys.get(0), row, digestExtension);
+    } else {
+      attempt.putReserved(keys.get(0), row);
+    }
   }
 
   /** A delete would not do: its tombstone is collected before a delayed prepare request expires. */

@@ -43,6 +43,10 @@ public final class IdempotentCall<T extends @Nullable Object> {
     TransactionResult<T> buildResult(OptionalLong commitVersion);
   }
 
+  /** The shortest retention of a row, less the time for which a shard accepts an id. */
+  private static final long MAX_AGE_MICROS =
+      TimeUnit.SECONDS.toMicros(Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS - 60);
+
   private final TransactionServices services;
   private final Session session;
   private final TransactionOptions options;
@@ -61,8 +65,8 @@ public final class IdempotentCall<T extends @Nullable Object> {
 
   private final long startNanos;
 
-  /** The version at which the first read found no result, or -1 before it. */
-  private volatile long firstReadVersion = -1;
+  /** The cluster time of the start. Without an estimate of that, the version of the first read. */
+  private volatile long startMicros;
 
   private volatile boolean isFenced;
 
@@ -81,6 +85,8 @@ public final class IdempotentCall<T extends @Nullable Object> {
     this.gate = new CommitGate(session.getClusterId(), runner.getCommitGate());
     this.rowKey = key.getRowKey();
     this.startNanos = session.getNowNanos();
+    this.startMicros =
+        session.getRouter().estimateServerMicrosAt(startNanos).orElse(Long.MAX_VALUE);
     this.precedingFenceVersion = services.knownFences.getPrecedingVersion(rowKey);
     runner.setApplicationBody(body);
   }
@@ -119,7 +125,7 @@ public final class IdempotentCall<T extends @Nullable Object> {
 
   private ResultBuilder<T> runAttempt(Attempt attempt, Function<Transaction, T> body) {
     VersionedValue row = inspectRows(attempt, attempt.getAllVersioned(rows.getKeys()));
-    return row != null ? replayRow(row) : writeResult(attempt, body.apply(attempt));
+    return row != null ? replayRow(attempt, row) : writeResult(attempt, body.apply(attempt));
   }
 
   private CompletionStage<ResultBuilder<T>> runAttemptAsync(
@@ -130,7 +136,7 @@ public final class IdempotentCall<T extends @Nullable Object> {
             values -> {
               VersionedValue row = inspectRows(attempt, values);
               return row != null
-                  ? CompletableFuture.completedFuture(replayRow(row))
+                  ? CompletableFuture.completedFuture(replayRow(attempt, row))
                   : body.apply(attempt).thenApply(value -> writeResult(attempt, value));
             });
   }
@@ -156,23 +162,27 @@ public final class IdempotentCall<T extends @Nullable Object> {
           attempt,
           "a call with the same idempotency key has failed, possibly after this call began");
     }
-    if (mayHaveOutlivedFence(values.get(0).validThrough())) {
-      throw markFenced(
-          attempt,
-          "the call began over %d s ago, so a later use of its idempotency key may have expired"
-              .formatted(Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS));
-    }
+    limitAge(attempt, values);
     return null;
   }
 
-  /** The versions also show a suspension of this machine, which its monotonic clock omits. */
-  private boolean mayHaveOutlivedFence(long readVersion) {
-    if (firstReadVersion < 0) {
-      firstReadVersion = readVersion;
-    }
+  /**
+   * Ends a call whose key may have had a fence or a result that has expired. A suspension of this
+   * machine stops its monotonic clock, so the age is also that by the cluster time: the shard
+   * reports that with the read, and refuses an id that is over a minute older.
+   */
+  private void limitAge(Attempt attempt, List<VersionedValue> values) {
+    long readVersion = values.get(0).validThrough();
+    startMicros = Math.min(startMicros, readVersion);
     long ageMicros =
-        Math.max((session.getNowNanos() - startNanos) / 1000, readVersion - firstReadVersion);
-    return ageMicros >= TimeUnit.SECONDS.toMicros(Limits.MIN_IDEMPOTENCY_RETENTION_SECONDS);
+        Math.max((session.getNowNanos() - startNanos) / 1000, readVersion - startMicros);
+    if (ageMicros >= MAX_AGE_MICROS) {
+      throw markFenced(
+          attempt,
+          "the call began over %d s ago, so a later use of its idempotency key may have expired"
+              .formatted(TimeUnit.MICROSECONDS.toSeconds(MAX_AGE_MICROS)));
+    }
+    attempt.idDeadlineMicros = startMicros + MAX_AGE_MICROS;
   }
 
   /** Returns the exception that ends this call as unsettled. */
@@ -185,7 +195,14 @@ public final class IdempotentCall<T extends @Nullable Object> {
   private CompletableFuture<Optional<VersionedValue>> readResultRow(Attempt attempt) {
     return attempt
         .getAllVersionedAsync(rows.getKeys())
-        .thenApply(values -> Optional.ofNullable(rows.findResultRow(values)));
+        .thenApply(
+            values -> {
+              VersionedValue row = rows.findResultRow(values);
+              if (row == null) {
+                limitAge(attempt, values);
+              }
+              return Optional.ofNullable(row);
+            });
   }
 
   private ResultBuilder<T> writeResult(Attempt attempt, T value) {
@@ -195,10 +212,10 @@ public final class IdempotentCall<T extends @Nullable Object> {
             value, commitVersion, runner.getAttemptCount(), /* isReplayed= */ false);
   }
 
-  private ResultBuilder<T> replayRow(VersionedValue row) {
+  private ResultBuilder<T> replayRow(Attempt attempt, VersionedValue row) {
     return commitVersion ->
         new TransactionResult<>(
-            decodeResult(rows.extractResult(row)),
+            decodeResult(rows.extractResult(attempt, row)),
             OptionalLong.of(row.writeVersion()),
             runner.getAttemptCount(),
             /* isReplayed= */ true);
@@ -254,7 +271,9 @@ public final class IdempotentCall<T extends @Nullable Object> {
                 readResultRow(attempt)
                     .thenApply(
                         row ->
-                            row.isPresent() ? replayRow(row.get()) : writeFence(attempt, failure)));
+                            row.isPresent()
+                                ? replayRow(attempt, row.get())
+                                : writeFence(attempt, failure)));
     session.watchCall(fence, fenceRunner.getCommitGate());
     return fence;
   }

@@ -22,6 +22,7 @@ import io.intervalkv.client.internal.limiter.TransactionLimiter.BodyMemory;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.diagnostics.Phase;
 import java.util.Objects;
@@ -315,7 +316,12 @@ public final class TransactionRunner<T extends @Nullable Object> {
         }
         scheduleRetry(aborted, services.conflictBudget, retry);
       }
-      default -> scheduleRetry(aborted, services.failureBudget, retry);
+      default -> {
+        if (!attempt.hasExpiringWrite
+            || session.checkFormat("a row that expires", FormatRange.VERSION_7, result)) {
+          scheduleRetry(aborted, services.failureBudget, retry);
+        }
+      }
     }
   }
 

@@ -52,6 +52,11 @@ public final class TransactionServices {
         });
   }
 
+  /** See {@link KnownFences#getPrecedingVersion}. Thread-safe. */
+  public long getPrecedingFenceVersion(Key rowKey) {
+    return knownFences.getPrecedingVersion(rowKey);
+  }
+
   private void handleMapReply(Reply reply) {
     if (reply instanceof Reply.MapReply mapReply) {
       knownFences.raiseMinPreferredVersion(mapReply.minPreferredVersion());

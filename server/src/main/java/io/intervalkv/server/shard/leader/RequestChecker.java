@@ -202,9 +202,11 @@ final class RequestChecker {
             return createInvalid(
                 "the value of key " + access.key() + " has no valid tag or expiry");
           }
-          if (TaggedValues.isExpiring(value)) {
+          if (TaggedValues.hasHeader(value)) {
             FormatState format = loopContext.getClusterMap().getFormat();
-            String refusal = format.checkFeature("a row that expires", FormatRange.VERSION_7);
+            String refusal =
+                format.checkFeature(
+                    "a value with an expiry or a long digest", FormatRange.VERSION_7);
             if (refusal != null) {
               return createInvalid(refusal);
             }
