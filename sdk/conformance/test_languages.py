@@ -12,7 +12,7 @@ from contextlib import suppress
 import pytest
 from conftest import APPLICATION_DIRECTORY, ROOT, TIMEOUT_SECONDS, read_value
 
-from intervalkv import AsyncDatabase, Database, Key
+from intervalkv import AsyncDatabase, Database, Key, OutcomeUnknownError
 from intervalkv._grpc import Connection
 
 
@@ -49,6 +49,32 @@ def test_orders_concurrent_promises_and_exits_without_a_close(gateway, name):
         }}));
     """
     assert run_program("js", program) == "[ '30,30' ] 30n\n"
+
+
+def test_reports_each_commit_that_a_close_in_a_signal_handler_interrupts(open_form, gateway, name):
+    """The handler runs between the wait for the response of the commit and its read."""
+    database, is_committing = open_form("blocking", gateway.address), False
+
+    def write_row(transaction):
+        nonlocal is_committing
+        transaction.get(Key(name))
+        transaction.put(Key(name), b"booked")
+        is_committing = True
+
+    def run_handler(frame, event, _):
+        if is_committing and event == "return" and frame.f_code.co_name == "select":
+            sys.setprofile(None)
+            database.close()
+
+    sys.setprofile(run_handler)
+    try:
+        database.run_transaction(write_row)
+    except OutcomeUnknownError as error:
+        assert error.transaction_id
+    finally:
+        sys.setprofile(None)
+    with pytest.raises(RuntimeError, match="closed"):
+        database.run_transaction(write_row)
 
 
 def test_refuses_a_misspelled_option_in_javascript(open_form, gateway, name):

@@ -179,7 +179,8 @@ def test_commits_no_running_call_after_a_failed_repetition(
             transaction.get(Key(name))
         if not failures:
             with ThreadPoolExecutor(1) as executor:
-                failures.append(executor.submit(other_database.run_idempotent, key, fail).exception())
+                repetition = executor.submit(other_database.run_idempotent, key, fail)
+                failures.append(repetition.exception())
         transaction.put(Key(name), b"booked")
         return b"booked"
 

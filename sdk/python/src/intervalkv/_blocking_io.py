@@ -99,6 +99,7 @@ class _BlockingConnection(Connection):
         self._lock = threading.RLock()
         self._close_reason: str | None = None
         self._is_drain_requested = False
+        self._is_exchanging = False
         self._last_call_time = time.monotonic()
 
     def try_start_call(self, path: str, deadline: float) -> Call | None:
@@ -114,6 +115,7 @@ class _BlockingConnection(Connection):
     async def exchange_messages(self, call: Call, message: bytes, is_last: bool = False) -> bytes:
         with self._lock:
             try:
+                self._is_exchanging = True
                 self._add_message(call, message, is_last)
                 while not call.messages and call.error is None:
                     self._send_output()
@@ -124,6 +126,8 @@ class _BlockingConnection(Connection):
                 # A KeyboardInterrupt can leave a frame half sent or half processed.
                 self.close("the call was interrupted")
                 raise
+            finally:
+                self._is_exchanging = False
             return take_message(call)
 
     def cancel_call(self, call: Call, is_answered: bool) -> None:
@@ -142,9 +146,15 @@ class _BlockingConnection(Connection):
             finally:
                 self._lock.release()
 
-    def close(self, reason: str) -> None:
+    def request_close(self, reason: str) -> None:
         # A waiting caller sees this at its next check, and then releases the lock.
         self._close_reason = reason
+        with self._lock:
+            # If so, this thread is in a signal handler that has interrupted its own exchange.
+            if not self._is_exchanging:
+                self.close(reason)
+
+    def close(self, reason: str) -> None:
         with self._lock:
             super().close(reason)
 

@@ -37,7 +37,8 @@ class GatewayPool:
         self._addresses = list(addresses)
         self._tls = tls
         self._runtime = runtime
-        self._lock = threading.Lock()
+        # A signal handler may call close() on a thread that holds it.
+        self._lock = threading.RLock()
         self._context: ssl.SSLContext | None = None
         self._connections_by_index: list[list[Connection]] = [[] for _ in addresses]
         self._failed_indexes: set[int] = set()
@@ -99,7 +100,7 @@ class GatewayPool:
         with self._lock:
             self.is_closed = True
         for connection in self._list_connections():
-            connection.close("the database is closed")
+            connection.request_close("the database is closed")
 
     def _list_connections(self) -> list[Connection]:
         return [each for connections in self._connections_by_index for each in connections]

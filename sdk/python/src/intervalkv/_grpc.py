@@ -131,6 +131,10 @@ class Connection(ABC):
         if not self._calls:
             self.close("the connection is idle")
 
+    def request_close(self, reason: str) -> None:
+        """Is like `close`, but may interrupt any other method, as a signal handler does."""
+        self.close(reason)
+
     def close(self, reason: str) -> None:
         if not self.is_closed:
             self.is_closed = self._is_draining = True

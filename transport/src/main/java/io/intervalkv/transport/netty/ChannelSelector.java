@@ -15,8 +15,10 @@ import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The channels of a {@link SessionIoLoop}. Unlike Netty's handlers, it separates the wait for
@@ -27,7 +29,17 @@ final class ChannelSelector {
   /** The operations for which a channel is ready. */
   record Event(Registration registration, NioIoOps ops) implements NioIoEvent {}
 
+  /** Opens a selector, which needs two file descriptors. */
+  interface SelectorOpener {
+    Selector openSelector() throws IOException;
+  }
+
   private volatile Selector selector = openSelector();
+
+  /** Tests replace it. */
+  volatile SelectorOpener replacementOpener = Selector::open;
+
+  private @Nullable Selector replacement;
 
   /** Confined to the running thread, like all methods that are neither static nor thread-safe. */
   private long changeCount;
@@ -55,10 +67,20 @@ final class ChannelSelector {
     return selector;
   }
 
+  /** Precedes {@link #replaceSelector}. Returns false while the process has no free descriptor. */
+  boolean tryOpenReplacement() {
+    try {
+      replacement = replacementOpener.openSelector();
+      return true;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
   /** Moves the channels away from a selector whose lock is held. Its poller must close it. */
   Selector replaceSelector() {
     Selector replaced = selector;
-    selector = openSelector();
+    selector = Objects.requireNonNull(replacement);
     registrations.forEach(Registration::moveKey);
     replaced.wakeup();
     return selector;

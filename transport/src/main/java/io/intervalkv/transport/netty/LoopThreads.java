@@ -261,7 +261,8 @@ final class LoopThreads {
     if (waiter.isVirtual) {
       virtualStallNanos = NO_DEADLINE;
     }
-    if (isEligible && isBackground && isPollerStalled(nowNanos)) {
+    // Without a replacement, timers still run, and the input waits for a carrier or the next try.
+    if (isEligible && isBackground && isPollerStalled(nowNanos) && channels.tryOpenReplacement()) {
       virtualStallNanos = nowNanos;
       runner = waiter.thread;
       startPoll(waiter, 0);

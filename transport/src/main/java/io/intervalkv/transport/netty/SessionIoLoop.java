@@ -38,7 +38,7 @@ public final class SessionIoLoop extends AbstractIoLoop {
   private static final int MIN_BUSY_REQUEST_COUNT = 256;
 
   private final NettyEventLoop loop;
-  private final ChannelSelector selector = new ChannelSelector();
+  final ChannelSelector selector = new ChannelSelector();
   private final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
   private final Iterations iterations = new Iterations();
   private final Thread backgroundThread;

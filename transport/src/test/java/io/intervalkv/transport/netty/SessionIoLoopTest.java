@@ -8,7 +8,9 @@ import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
+import java.io.IOException;
 import java.net.BindException;
+import java.nio.channels.Selector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -153,6 +156,23 @@ class SessionIoLoopTest {
     }
     for (Future<?> result : results) {
       result.get();
+    }
+  }
+
+  /** Repeats the stall of the carriers until it has met the virtual caller as the poller. */
+  @Test
+  void replacesAStalledPollerAfterAShortageOfDescriptors() throws Exception {
+    AtomicInteger openCount = new AtomicInteger();
+    loop.getSessionLoop().selector.replacementOpener =
+        () -> {
+          if (openCount.incrementAndGet() <= 3) {
+            throw new IOException("Too many open files");
+          }
+          return Selector.open();
+        };
+
+    while (openCount.get() <= 3) {
+      servesAPlatformThreadWhileVirtualCallersHaveNoCarrier(1);
     }
   }
 
