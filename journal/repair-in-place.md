@@ -32,23 +32,35 @@ hands that log to a complete voter. A replica with a damaged state is treated al
 **When entries may be truncated.** The *secured index* is the highest committed index that a majority of the voters has reported beside durably complete
 states. The leader computes it from heartbeat responses, and announces it. Every replica keeps all entries after the secured index that it knows. After a restart it knows 0.
 
-**When a complete replica becomes incomplete.** Only if it lacks an entry that the leader does not store. The offer names that entry, and the receiver checks
-it again at the install, so a delayed offer does nothing. After a conflict, the leader probes at the start of its store before it gives up.
+**When a voter gets a snapshot.** The offer names an entry that the leader's store lacks, and the receiver checks at the install that it still lacks it, so a delayed offer does nothing.
+`CompletenessRules` allows the offer in two cases:
 
-**Why interruptions plus one lost disk lose no shard.** Let X be the highest index that was ever secured, and M the majority that held it.
+- The voter is known to lack a secured entry. After a conflict, the leader first probes at the secured index, and at the start of each store that it can use.
+- No other voter can supply the entry: each has answered that it lacks it, or waits for an earlier one itself. An unreachable voter may store it, so the leader waits. Starting that node ends the wait, even with an empty disk.
 
-1. A leader lacks an entry only if it is at or below X, or at or below the leader's own snapshot. With three replicas, a snapshot for one member is committed by the other two, which are M, so it is secured too.
-   Members of M hold X, so none of them becomes incomplete. Restarts, partitions and changes of the leader do not affect this: progress and completeness are stored with the data.
-2. A commit above X is in the logs of a majority, and none of them has truncated an entry above X.
-3. After the loss of one disk, a complete member of M remains, and so does a holder of the last commit. Raft elects a holder. If it is incomplete, it
-   replicates its log to the complete one, which takes over and is the source for both others.
+Before either, the leader fetches the entry from any member that stores it, and sends it on like its own. It skips that only if it has truncated the entry and a complete majority holds it now,
+since a repair then costs less than a replay. Before format 7 it cannot fetch, and so waits until the entry is secured.
 
-With five replicas, a second snapshot can be above X. At most one other member is incomplete, so two complete members hold that snapshot's index, and one lost disk
-leaves one. If both are lost, only the member with the earlier snapshot can fill the remaining complete one. So an incomplete leader that cannot reach any complete
-voter's log steps down. A disk counts as lost until its replicas are complete again, and not only until they are admitted.
+A restart forgets the secured index, but the start of a complete voter's store shows it. There are two exceptions. A recovery may have skipped damage, which the loop's record remembers. And the snapshot of a joining voter is secured only among the new voters.
 
-**Space.** While the secured index stalls, the logs grow. If the leader or the incomplete member is short of space, that member stops counting toward commits
-until it is complete. Before this change, it never counted.
+**When a voter is replaced.** The joint membership starts, and ends, only once a majority of the *resulting* voters is complete and holds the previous membership entry. In between, an index is secured only by both majorities.
+
+**Why the loss of a tolerated set of disks loses no shard.** Let X be the highest index that was ever secured, and M a majority of the present voters that holds it beside complete states. A disk is *lost* from
+any damage until its replicas are complete again, and not only until they are admitted.
+
+1. An intact member of M stays complete. It lacks no secured entry. A later entry that it lacks is in the logs of a majority, so no voter can supply it only if a majority of the disks is lost.
+   Restarts, partitions and changes of the leader do not affect this: progress and completeness are stored with the data.
+2. A replacement keeps M. The joint entry follows every index that the old voters alone have secured, and a complete majority of the new voters holds it before the source leaves.
+3. A commit above X is in the logs of a majority, and none of them has truncated an entry above X. A snapshot skips only entries that a majority has logged before it.
+4. So after the loss of a minority, a complete member of M remains, and the remaining logs lead from its last entry to the last commit. Raft elects a holder of that commit. If it is incomplete, it
+   replicates its log to the complete one, which takes over and is the source for the others.
+
+With five replicas, a second snapshot can be above X, and only the member with the earlier snapshot may be able to fill the complete one. The leader fetches those entries from it. Before format 7, an incomplete leader that cannot reach any complete
+voter's log steps down instead.
+
+**Space has no part in this argument.** Step 3 needs only that the entries stay, so a member counts in commits exactly if it counts in elections. Any majority that can elect a leader can thus commit
+an admission, a move, a deletion and the end of a pin or feed. While the secured index stalls, the logs grow. So while the quorum needs an incomplete member, and that or the leader is short of space, the leader refuses
+each prepare that adds a value. What it accepts before it notices is bounded by two election timeouts, and by the 256 KiB that it keeps for a lagging follower. Deletions and maintenance still grow the log, and a disk that they fill stops only its node.
 
 **Why the rows are right.** Let the receiver list at index L, the source answer at S, and the receiver write at W. The step waits so that L ≤ S ≤ W, and no
 apply is paused. The receiver collects no garbage between L and W.
@@ -76,6 +88,29 @@ That trusts its old outcomes, which is wrong after a confirmation that accepted 
 | Only incomplete replicas retain, and the leader refuses a second snapshot | A new leader cannot tell whether a dead member is complete. Not built |
 
 The log still serves a short absence: all voters retain it for 30 s while space allows. With only the leader retaining it, a member that paused across two changes of the leader needed a repair. A longer replay would apply every superseded write.
+
+### Keeping a majority complete
+
+The first argument assumed fixed members and readable logs, and [both](bugs/move-left-one-complete-replica.md) [assumptions](bugs/bad-sector-left-one-complete-replica.md) lost a shard.
+
+| Option | Result |
+|---|---|
+| Only refuse the offer of an unsecured entry | Safe, and what format 6 does. But the returning member counts in no quorum for the whole repair |
+| Hand the leadership to the member that stores the entry | No new message, but an incomplete leader serves nothing during the catch-up. Not built |
+| The lagging member fetches by itself | It would repeat the leader's probing and pacing. Not built |
+| **The leader fetches** | Chosen. The entries cross two links, 256 KiB per round trip |
+| Never trust the start of the store | A confirmed leader beside a lost member could not send a snapshot to a member that was long absent |
+| Keep the damaged segment until its entries are secured | No new field, but a shard without a quorum would keep the loop's whole log. Not built |
+| Start no move beside a repair | It would delay the rebuild of a lost member, which restores the complete majority |
+| Judge a replacement by heartbeat responses alone | Built first. Each step of a move waited for a heartbeat, which broke a scripted race. An acknowledgement is as good once the member has passed the last offer |
+
+The cost: a drain of the last complete replica waits until the absent member returns or the repair ends, and a rebuild of that shard waits behind the drain. With five replicas, of which two are lost and two incomplete, a rebuild waits for one repair.
+
+`status` counts the tolerated failures among the old voters. By reading, that is too high only while the target has failed in the joint membership, which the leader then leaves in its next tick, or after its transfer. The source stops being
+healthy at that point. A joint membership lasts longer only if the staying voters lack a complete majority, and the count is then 0. It is unchanged.
+
+`RecoveryChecker` checks step 4 after each task of a simulated node. The existing faults rarely overlap a repair with an outage, so `RepairFaults` stages that. With both rules removed, 18 of its first 150 seeds failed, after damaged logs, joins
+and drains; with them, none. `RepairFaultTest` checks the same on Raft alone. One of its first 2,000 seeds failed: a joining leader took its own snapshot for secured. 12,000 passed after that fix.
 
 ## Measurements
 

@@ -3,16 +3,37 @@ package io.intervalkv.raft;
 import io.intervalkv.raft.RaftMessage.AppendRejection;
 import io.intervalkv.raft.RaftMessage.AppendRequest;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a leader's log to one member: from memory or from the store. Nothing here counts toward a
- * quorum, so obsolete responses can cost time but not safety.
+ * Sends a leader's log to one member: from memory, from the store, or from the store of another
+ * member. Nothing here counts toward a quorum.
  */
 final class AppendStream {
   private record InFlightAppend(long lastIndex, long sizeBytes) {}
 
+  /** The search among the other members for the entry at {@code firstIndex}. */
+  private static final class EntrySearch {
+    final long firstIndex;
+    final Set<Integer> askedIds = new HashSet<>();
+    final Set<Integer> refusedIds = new HashSet<>();
+
+    /** The member whose answer is outstanding, or 0 once the search has failed. */
+    int holderId;
+
+    /** When the next member is asked, or when the store is read again after a failure. */
+    long deadlineNanos;
+
+    EntrySearch(long firstIndex) {
+      this.firstIndex = firstIndex;
+    }
+  }
+
   private final ReplicaContext context;
+  private final CompletenessRules completeness;
   private final EntryBuffer entries;
   private final int memberId;
   private final ArrayDeque<InFlightAppend> inFlightAppends = new ArrayDeque<>();
@@ -34,10 +55,13 @@ final class AppendStream {
   private boolean isEmptyAppendRequired;
   private boolean isReadingStore;
 
-  /** The store lacks the next entry. It is not read again until the next offer is due. */
-  private boolean isOfferOutstanding;
+  /** By its latest rejection, the member holds no later entry of this log that was not sent. */
+  private long maxMatchIndex;
 
-  /** The index that the latest offer has named, or 0. */
+  /** Is set while the store lacks the next entry. */
+  private @Nullable EntrySearch search;
+
+  /** The next index at the latest failed search, or 0. */
   private long missingIndex;
 
   /**
@@ -57,10 +81,11 @@ final class AppendStream {
   private long nextPacedReadNanos;
   private boolean isPaced;
   private long lastProgressNanos;
-  private long nextOfferNanos;
 
-  AppendStream(ReplicaContext context, int memberId, long previousIndex) {
+  AppendStream(
+      ReplicaContext context, CompletenessRules completeness, int memberId, long previousIndex) {
     this.context = context;
+    this.completeness = completeness;
     this.entries = context.log.getEntries();
     this.memberId = memberId;
     rewindTo(previousIndex);
@@ -74,9 +99,14 @@ final class AppendStream {
     return !isProbing && nextIndex > entries.getLastIndex();
   }
 
-  /** Returns whether the member has yet to acknowledge an entry that the store lacks. */
+  /** Returns whether the member has yet to acknowledge an entry that no store has supplied. */
   boolean isAwaitingSnapshot() {
     return matchIndex < missingIndex;
+  }
+
+  /** Returns whether the member waits for an entry up to {@code index} that no store supplies. */
+  boolean isStalledAtOrBefore(long index) {
+    return search != null && search.holderId == 0 && nextIndex <= index;
   }
 
   long getMissingIndex() {
@@ -98,8 +128,12 @@ final class AppendStream {
    */
   void sendAppends(boolean mayPace) {
     isPaced = mayPace;
-    if (isOfferOutstanding) {
-      if (context.clockNanos < nextOfferNanos) {
+    if (search != null) {
+      if (context.clockNanos < search.deadlineNanos) {
+        return;
+      }
+      if (search.holderId != 0) {
+        continueSearch(search);
         return;
       }
       // The member may have ignored the offer, because its log has advanced.
@@ -133,7 +167,9 @@ final class AppendStream {
       matchIndex = index;
       lastProgressNanos = context.clockNanos;
     }
-    isOfferOutstanding &= index < nextIndex;
+    if (index >= nextIndex) {
+      search = null;
+    }
     nextIndex = Math.max(nextIndex, index + 1);
     isProbing &= index < probeIndex;
     while (!inFlightAppends.isEmpty() && inFlightAppends.getFirst().lastIndex() <= index) {
@@ -165,7 +201,9 @@ final class AppendStream {
       return;
     }
     long index = entries.findLastIndex(rejection.hintIndex(), rejection.hintTerm());
+    maxMatchIndex = index;
     if (index < entries.getBaseIndex() && rejection.hintIndex() == rejection.rejectedIndex()) {
+      maxMatchIndex = Math.min(index, rejection.rejectedIndex() - 1);
       // The conflict starts among evicted entries. Searching the store would take a round trip per
       // entry, whereas the member's committed entries are certain to match. The start of the store
       // is tried first, because a member that holds that entry must get no snapshot.
@@ -185,12 +223,50 @@ final class AppendStream {
     rewindTo(Math.max(index, 0));
   }
 
-  /** A leader without a usable state machine has no snapshot. */
-  private void offerSnapshot() {
-    isOfferOutstanding = true;
+  /** Accepts late entries too, so that a holder with a slow disk still supplies them. */
+  void handleEntryResponse(int senderId, RaftMessage.EntryResponse response) {
+    if (search == null || search.firstIndex != response.firstIndex()) {
+      return;
+    }
+    LogPosition base = response.basePosition();
+    if (!response.entries().isEmpty()) {
+      search = null;
+      sendStoredEntries(response.entries());
+    } else if (base.index() >= search.firstIndex
+        && base.index() <= Math.max(maxMatchIndex, nextIndex - 1)) {
+      // The member may hold the entry after which the sender's store starts.
+      rewindTo(base.index());
+      knownIndex = base.index();
+      knownTerm = base.term();
+    } else {
+      search.refusedIds.add(senderId);
+      if (senderId == search.holderId) {
+        continueSearch(search);
+      }
+    }
+  }
+
+  /** Asks the next holder, or else offers a snapshot. An unusable state machine has none. */
+  private void continueSearch(EntrySearch current) {
+    long securedIndex = completeness.findSecuredIndex();
+    if (nextIndex <= securedIndex && securedIndex <= maxMatchIndex) {
+      // A member that holds this entry may belong to the complete majority.
+      rewindTo(securedIndex);
+      return;
+    }
+    FollowerProgress holder = completeness.findHolder(memberId, nextIndex, current.askedIds);
+    current.deadlineNanos = context.clockNanos + context.settings.snapshotRetryDelayNanos();
+    if (holder != null) {
+      current.holderId = holder.memberId;
+      current.askedIds.add(holder.memberId);
+      context.host.sendMessage(
+          holder.memberId, new RaftMessage.EntryRequest(context.getTerm(), current.firstIndex));
+      return;
+    }
+    current.holderId = 0;
     missingIndex = nextIndex;
-    nextOfferNanos = context.clockNanos + context.settings.snapshotRetryDelayNanos();
-    if (context.isStateMachineUsable()) {
+    if (context.isStateMachineUsable()
+        && completeness.isSnapshotAllowed(memberId, missingIndex, current.refusedIds)) {
       context.host.sendMessage(
           memberId, new RaftMessage.SnapshotOffer(context.getTerm(), missingIndex));
     }
@@ -207,7 +283,7 @@ final class AppendStream {
     inFlightAppends.clear();
     inFlightBytes = 0;
     readBytes = context.settings.maxAppendBytes();
-    isOfferOutstanding = false;
+    search = null;
     wasReadDelayed = false;
     isProbing = true;
     probeIndex = previousIndex;
@@ -262,24 +338,26 @@ final class AppendStream {
     long freeWindowBytes = context.settings.getWindowBytes() - inFlightBytes;
     readBytes = Math.max(context.settings.maxAppendBytes(), Math.min(readBytes, freeWindowBytes));
     isReadingStore = true;
+    long firstIndex = knownIndex == nextIndex - 1 ? nextIndex : nextIndex - 1;
     context.store.readEntries(
-        knownIndex == nextIndex - 1 ? nextIndex : nextIndex - 1,
+        firstIndex,
         Math.max(entries.getBaseIndex(), context.log.getLastUnloadedIndex()),
         (int) readBytes,
         stored -> {
           isReadingStore = false;
           if (epoch == readEpoch && nextIndex == readNextIndex) {
-            sendStoredEntries(stored);
+            if (stored.isEmpty()) {
+              search = new EntrySearch(firstIndex);
+              continueSearch(search);
+            } else {
+              sendStoredEntries(stored);
+            }
           }
           context.flushScheduler.run();
         });
   }
 
   private void sendStoredEntries(List<LogEntry> stored) {
-    if (stored.isEmpty()) {
-      offerSnapshot();
-      return;
-    }
     int startOffset = 0;
     if (stored.getFirst().index() < nextIndex) {
       rememberEntry(stored.getFirst());

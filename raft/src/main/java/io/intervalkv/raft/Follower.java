@@ -149,6 +149,31 @@ final class Follower {
             context.termState.isVoteFloorRaised()));
   }
 
+  /** Gives no answer about an unverified entry, since the leader takes a refusal as final. */
+  void handleEntryRequest(RaftMessage.EntryRequest request) {
+    if (request.firstIndex() > getMatchIndex()) {
+      return;
+    }
+    context.store.readEntries(
+        request.firstIndex(),
+        getMatchIndex(),
+        context.settings.maxAppendBytes(),
+        stored -> {
+          if (!context.isClosed
+              && context.getTerm() == request.term()
+              && context.host.canSendEntries(leaderId)) {
+            context.host.sendMessage(
+                leaderId,
+                new RaftMessage.EntryResponse(
+                    request.term(),
+                    request.firstIndex(),
+                    context.findSecuredIndex(),
+                    context.store.getBasePosition(),
+                    stored));
+          }
+        });
+  }
+
   /** Sends one acknowledgement for everything that has become durable since the last. */
   void flushAcknowledgement() {
     long matchIndex = getMatchIndex();

@@ -40,10 +40,11 @@ final class FollowerProgress {
   /** The highest index that was acknowledged with {@link #credential}. */
   private long credentialIndex;
 
-  FollowerProgress(ReplicaContext context, int memberId, long previousIndex) {
+  FollowerProgress(
+      ReplicaContext context, CompletenessRules completeness, int memberId, long previousIndex) {
     this.context = context;
     this.memberId = memberId;
-    stream = new AppendStream(context, memberId, previousIndex);
+    stream = new AppendStream(context, completeness, memberId, previousIndex);
     lastResponseNanos = context.clockNanos;
     lastQuorumResponseNanos = context.clockNanos;
   }
@@ -58,7 +59,7 @@ final class FollowerProgress {
 
   /** Returns the latest credential if it has acknowledged {@code index}. */
   @Nullable Credential findHolder(long index) {
-    return credentialIndex >= index && !isBlockedBySpace() ? credential : null;
+    return credentialIndex >= index ? credential : null;
   }
 
   /** Is like {@link #getQuorumIndex}, but includes what counts only beside another member. */
@@ -111,6 +112,16 @@ final class FollowerProgress {
     return isStateComplete ? heartbeatIndex : -1;
   }
 
+  /**
+   * Is like {@link #getCompleteIndex}, but includes later acknowledgements. An intact member that
+   * has passed the last offer needs a new one to become incomplete.
+   */
+  long findLatestCompleteIndex() {
+    return getCompleteIndex() >= stream.getMissingIndex()
+        ? stream.getMatchIndex()
+        : getCompleteIndex();
+  }
+
   /** Returns whether the member is complete, but needs entries that this leader does not store. */
   boolean isCompleteBeforeGap() {
     return isVoter && isResponsive() && getCompleteIndex() >= 0 && stream.isAwaitingSnapshot();
@@ -138,7 +149,7 @@ final class FollowerProgress {
     return isVoter && isWithinTimeout(lastQuorumResponseNanos);
   }
 
-  /** Returns whether the member's acknowledgements of new entries would count toward a commit. */
+  /** Returns whether the member's log can follow the leader's, and has the space to grow. */
   boolean canStoreEntries() {
     return !stream.isAwaitingSnapshot() && !isBlockedBySpace();
   }

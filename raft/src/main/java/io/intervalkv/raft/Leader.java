@@ -24,12 +24,16 @@ final class Leader {
   private final ReplicaContext context;
   private final RaftLog log;
   private final List<FollowerProgress> followers = new ArrayList<>();
+  private final CompletenessRules completeness;
   private final long termStartIndex;
   private final long electionNanos;
   private final Map<Integer, Credential> supporters;
   private final IntPredicate activityCheck = this::isActive;
   private final IntFunction<@Nullable Credential> responsiveProcesses = this::findResponsiveProcess;
   private boolean isVoter;
+
+  /** The latest membership entry of this term, or 0. */
+  private long membershipIndex;
 
   /** Whether the election needed all voters, and the term's first entry is uncommitted. */
   private boolean isUnanimityRequired;
@@ -50,6 +54,7 @@ final class Leader {
   Leader(ReplicaContext context, Election election) {
     this.context = context;
     this.log = context.log;
+    completeness = new CompletenessRules(context, followers);
     electionNanos = context.clockNanos;
     supporters = election.getSupporters();
     inheritedPosition = log.getLastPosition();
@@ -97,14 +102,25 @@ final class Leader {
   }
 
   /**
-   * Appends a membership change. Readiness implies a committed entry of this term; without one, a
-   * change that an earlier leader left on other members could form a disjoint quorum.
+   * Readiness implies a committed entry of this term; without one, a change that an earlier leader
+   * left on other members could form a disjoint quorum. The previous change follows the snapshot of
+   * a joining voter, and a joint one follows each index that the old voters alone have secured.
    */
-  long changeMembership(Membership membership) {
+  boolean canChangeMembership(Membership membership) {
     if (!isAcceptingProposals() || !log.isMembershipCommitted()) {
-      return RaftReplica.REFUSED;
+      return false;
     }
     MembershipRules.validateChange(log.getMembership(), membership);
+    return !(membership.isJoint() || log.getMembership().isJoint())
+        || completeness.hasCompleteQuorum(
+            membership.isJoint() ? membership.finishReplacement() : membership,
+            Math.max(termStartIndex, membershipIndex));
+  }
+
+  long changeMembership(Membership membership) {
+    if (!canChangeMembership(membership)) {
+      return RaftReplica.REFUSED;
+    }
     long index = appendMembership(membership.withAdmissions(log.getMembership().admissions()));
     updateFollowers();
     return index;
@@ -207,6 +223,16 @@ final class Leader {
             });
   }
 
+  /** See {@link RaftReplica#isUnsecuredLogFull}. */
+  boolean isUnsecuredLogFull() {
+    for (int i = 0; i < followers.size(); i++) {
+      if (followers.get(i).isVoter && followers.get(i).isBlockedBySpace()) {
+        return !hasCurrentQuorum();
+      }
+    }
+    return false;
+  }
+
   /** Returns whether a quorum stores new entries without first catching up from the store. */
   private boolean hasCurrentQuorum() {
     return hasQuorumAt(
@@ -301,6 +327,12 @@ final class Leader {
     }
   }
 
+  void handleEntryResponse(int senderId, RaftMessage.EntryResponse response) {
+    completeness.recordSecuredIndex(response.securedIndex());
+    followers.forEach(follower -> follower.stream.handleEntryResponse(senderId, response));
+    context.flushScheduler.run();
+  }
+
   /**
    * Lets one voter per heartbeat campaign, once it holds the whole log. A leader without a usable
    * state machine cannot wait for a commit, since its quorum may need a snapshot.
@@ -322,7 +354,7 @@ final class Leader {
   }
 
   private long getOwnCompleteIndex() {
-    return context.isStateMachineUsable() ? log.getDurableIndex() : -1;
+    return completeness.getCompleteIndex(context.memberId);
   }
 
   private void secureIfComplete(long completeIndex) {
@@ -385,7 +417,8 @@ final class Leader {
   }
 
   private long appendMembership(Membership membership) {
-    return appendEntry(LogEntry.Type.MEMBERSHIP, membership.encodeToBytes());
+    membershipIndex = appendEntry(LogEntry.Type.MEMBERSHIP, membership.encodeToBytes());
+    return membershipIndex;
   }
 
   /** Returns whether a majority of processes that may be current holds the term's first entry. */
@@ -452,9 +485,6 @@ final class Leader {
   }
 
   private long findCountedIndex(FollowerProgress follower, long index) {
-    if (follower.isBlockedBySpace()) {
-      return 0;
-    }
     return follower.isCountedAlone()
         ? follower.getQuorumIndex()
         : Math.max(follower.getQuorumIndex(), findCountedIndex(follower.memberId, index));
@@ -515,7 +545,7 @@ final class Leader {
     }
     for (int memberId : memberIds) {
       if (memberId != context.memberId && findFollower(memberId) == null) {
-        followers.add(new FollowerProgress(context, memberId, log.getLastIndex()));
+        followers.add(new FollowerProgress(context, completeness, memberId, log.getLastIndex()));
       }
     }
     followers.forEach(follower -> follower.isVoter = context.isVoter(follower.memberId));

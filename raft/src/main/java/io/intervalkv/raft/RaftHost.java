@@ -109,9 +109,14 @@ public interface RaftHost {
 
   /**
    * Returns whether the disk has space for the entries after {@link RaftReplica#getSecuredIndex}.
-   * If not, those entries must stop growing, so an incomplete member counts in no commit.
+   * If not, those entries must stop growing: see {@link RaftReplica#isUnsecuredLogFull}.
    */
   default boolean canRetainEntries() {
+    return true;
+  }
+
+  /** Returns whether all members understand a {@link RaftMessage.EntryRequest}. */
+  default boolean canFetchEntries() {
     return true;
   }
 }

@@ -34,6 +34,14 @@ public interface RaftLogStore {
   /** Returns the position that precedes the first stored entry. */
   LogPosition getBasePosition();
 
+  /**
+   * Returns the index of {@link #getBasePosition} if a truncation or a snapshot has put the base
+   * there, and 0 if a recovery has, by skipping entries that may not be secured.
+   */
+  default long getTruncatedIndex() {
+    return getBasePosition().index();
+  }
+
   /** Returns the limiter that all replicas of this thread share. */
   ReplayLimiter getReplayLimiter();
 

@@ -17,6 +17,8 @@ public sealed interface RaftMessage {
         || this instanceof AppendResponse
         || this instanceof AppendRejection
         || this instanceof SnapshotOffer
+        || this instanceof EntryRequest
+        || this instanceof EntryResponse
         || this instanceof TimeoutNow
         || this instanceof AdvanceVote);
   }
@@ -60,6 +62,25 @@ public sealed interface RaftMessage {
    * lacks it fetches a snapshot.
    */
   record SnapshotOffer(long term, long missingIndex) implements RaftMessage {}
+
+  /** Asks a follower for the entries from {@code firstIndex}, which the leader's store lacks. */
+  record EntryRequest(long term, long firstIndex) implements RaftMessage {}
+
+  /**
+   * Answers an {@link EntryRequest}.
+   *
+   * @param securedIndex as far as the sender knows it
+   * @param basePosition precedes the first entry of the sender's store
+   * @param entries consecutive entries of the leader's log from {@code firstIndex}; empty if the
+   *     sender's store lacks that entry too
+   */
+  record EntryResponse(
+      long term,
+      long firstIndex,
+      long securedIndex,
+      LogPosition basePosition,
+      List<LogEntry> entries)
+      implements RaftMessage {}
 
   /**
    * Asserts leadership.

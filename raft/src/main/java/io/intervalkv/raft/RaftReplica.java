@@ -109,14 +109,23 @@ public final class RaftReplica {
    * Appends a membership, which takes effect at once. Add a member as a learner, and promote it
    * once it has caught up and left recovery mode. A removed member is not told of its removal.
    *
-   * @return the entry's index, or {@link #REFUSED} if proposals are refused or the previous change
-   *     is not committed
+   * @return the entry's index, or {@link #REFUSED} unless {@link #canChangeMembership}
    * @throws IllegalArgumentException if more than one voter changes other than through a joint
    *     membership, or an id is invalid
    */
   public long changeMembership(Membership membership) {
     Leader leader = roles.getLeader();
     return leader == null ? REFUSED : leader.changeMembership(membership);
+  }
+
+  /**
+   * Returns whether this replica accepts proposals, and the previous change is committed. To start
+   * or finish a replacement, a quorum of the resulting voters must also hold that change beside
+   * complete states.
+   */
+  public boolean canChangeMembership(Membership membership) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.canChangeMembership(membership);
   }
 
   /**
@@ -492,7 +501,16 @@ public final class RaftReplica {
     return leader != null && leader.isAcceptingProposals();
   }
 
-  /** Returns whether this replica leads, and a quorum of the voters stores its new entries. */
+  /**
+   * Returns whether this leader's commits depend on an incomplete member, while one of the two has
+   * no space for unsecured entries. The host must then propose nothing that adds data.
+   */
+  public boolean isUnsecuredLogFull() {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isUnsecuredLogFull();
+  }
+
+  /** Returns whether this replica leads, and a quorum of the voters has room for new entries. */
   public boolean hasAppendQuorum() {
     Leader leader = roles.getLeader();
     return leader != null && leader.hasAppendQuorum();

@@ -84,6 +84,18 @@ final class ReplicaContext {
     return canApplyEntries() && !isStateIncomplete;
   }
 
+  /**
+   * Returns the secured index. A restart forgets it, but the start of a complete voter's store
+   * still shows it. The snapshot of a joining voter is secured only among the new voters.
+   */
+  long findSecuredIndex() {
+    return isStateMachineUsable()
+            && isVoter(memberId)
+            && log.getMembership().joiningId() != memberId
+        ? Math.max(securedIndex, store.getTruncatedIndex())
+        : securedIndex;
+  }
+
   boolean isVoter(int id) {
     return log.getMembership().voters().contains(id);
   }

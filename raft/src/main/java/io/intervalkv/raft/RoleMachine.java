@@ -111,6 +111,7 @@ final class RoleMachine {
       case AppendRequest request -> followLeader(senderId).handleAppend(request);
       case Heartbeat heartbeat -> followLeader(senderId).handleHeartbeat(heartbeat);
       case RaftMessage.SnapshotOffer offer -> followLeader(senderId).handleOffer(offer);
+      case RaftMessage.EntryRequest request -> followLeader(senderId).handleEntryRequest(request);
       case VoteRequest request -> handleVoteRequest(senderId, request);
       case VoteResponse response -> {
         if (election != null) {
@@ -142,6 +143,11 @@ final class RoleMachine {
       case HeartbeatResponse response -> {
         if (leader != null) {
           leader.handleHeartbeatResponse(senderId, response);
+        }
+      }
+      case RaftMessage.EntryResponse response -> {
+        if (leader != null) {
+          leader.handleEntryResponse(senderId, response);
         }
       }
     }

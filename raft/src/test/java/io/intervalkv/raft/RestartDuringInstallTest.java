@@ -58,6 +58,8 @@ class RestartDuringInstallTest {
   void hasNoAppendQuorumWithTheReceiverOnAFullDisk(boolean isLeaderFull) {
     (isLeaderFull ? leader : receiver).canRetainEntries = false;
     cluster.waitUntilApplied(receiver, cluster.proposeCommands(leader, 1, 4));
+    cluster.runFor(100);
+    assertThat(leader.replica.isUnsecuredLogFull()).isFalse();
     cluster.crashMember(follower, 0);
     cluster.runFor(1_000);
     long index = cluster.proposeCommands(leader, 1, 4);
@@ -65,9 +67,21 @@ class RestartDuringInstallTest {
 
     assertThat(leader.replica.isAcceptingProposals()).isTrue();
     assertThat(leader.replica.hasAppendQuorum()).isFalse();
-    assertThat(leader.replica.getCommitIndex()).isLessThan(index);
+    assertThat(leader.replica.isUnsecuredLogFull()).isTrue();
+    assertThat(receiver.replica.getAppliedIndex()).isEqualTo(index);
     cluster.repairDurationMillis = 0;
-    cluster.waitUntilApplied(receiver, index);
+    cluster.waitUntil(() -> !leader.replica.isUnsecuredLogFull());
+    assertThat(leader.replica.hasAppendQuorum()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsAfterARestartBesideAReceiverOnAFullDisk(boolean isLeaderRestarted) {
+    receiver.canRetainEntries = false;
+
+    commitAfterAdmission(cluster.restartMember(isLeaderRestarted ? leader : follower));
+
+    assertThat(cluster.waitForLeader().replica.isUnsecuredLogFull()).isFalse();
   }
 
   /** The second restart occurs in a later term than the start of the snapshot. */

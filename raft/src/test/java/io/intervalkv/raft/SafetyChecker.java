@@ -19,6 +19,10 @@ final class SafetyChecker {
     return committedEntries.size();
   }
 
+  LogEntry getCommittedEntry(long index) {
+    return committedEntries.get((int) index - 1).entry();
+  }
+
   int getElectionCount() {
     return leaderIdsByTerm.size();
   }

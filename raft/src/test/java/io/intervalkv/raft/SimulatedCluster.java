@@ -42,6 +42,7 @@ final class SimulatedCluster {
   /** Whether an operator confirms each intact disk at a restart. */
   boolean isConfirmingDisks;
 
+  boolean canFetchEntries = true;
   double lossRate;
   double duplicationRate;
   double longDelayRate;

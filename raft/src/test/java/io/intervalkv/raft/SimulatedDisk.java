@@ -2,6 +2,7 @@ package io.intervalkv.raft;
 
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Everything of one member that survives a crash. */
 final class SimulatedDisk {
@@ -36,6 +37,12 @@ final class SimulatedDisk {
   /** The term of the entry before the first one. */
   long baseTerm;
 
+  /** The entries that cannot be read. */
+  final TreeSet<Long> damagedIndexes = new TreeSet<>();
+
+  /** The base index after the latest recovery that has skipped entries, or 0. */
+  long gapIndex;
+
   SimulatedDisk(Membership membership) {
     applied = new AppliedPosition(LogPosition.START, membership);
   }
@@ -69,6 +76,19 @@ final class SimulatedDisk {
     while (!entries.isEmpty() && entries.firstKey() < endIndex) {
       baseTerm = entries.pollFirstEntry().getValue().term();
     }
+  }
+
+  /** Lets the log start after its damaged entries, as a recovery does. */
+  void skipDamagedEntries() {
+    if (!damagedIndexes.isEmpty() && damagedIndexes.last() > getBasePosition().index()) {
+      compactLog(damagedIndexes.last());
+      gapIndex = getBasePosition().index();
+    }
+  }
+
+  /** Returns whether the log has yet to be truncated beyond its damage. */
+  boolean isLogDamaged() {
+    return !damagedIndexes.isEmpty() && damagedIndexes.last() >= getBasePosition().index();
   }
 
   LogPosition getBasePosition() {

@@ -73,7 +73,7 @@ final class SimulatedLogStore implements RaftLogStore {
     for (long index = firstIndex; index <= lastIndex && disk.entries.containsKey(index); index++) {
       LogEntry entry = disk.entries.get(index);
       sizeBytes += EntryBuffer.getSizeBytes(entry);
-      if (sizeBytes > maxBytes && !result.isEmpty()) {
+      if ((sizeBytes > maxBytes && !result.isEmpty()) || disk.damagedIndexes.contains(index)) {
         break;
       }
       result.add(entry);
@@ -90,6 +90,12 @@ final class SimulatedLogStore implements RaftLogStore {
   @Override
   public LogPosition getBasePosition() {
     return disk.getBasePosition();
+  }
+
+  @Override
+  public long getTruncatedIndex() {
+    long baseIndex = getBasePosition().index();
+    return baseIndex == disk.gapIndex ? 0 : baseIndex;
   }
 
   @Override

@@ -104,6 +104,11 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
+  public boolean canFetchEntries() {
+    return cluster.canFetchEntries;
+  }
+
+  @Override
   public void reportDiscardedEntries(long firstIndex, LogPosition lastPosition) {
     discardCount++;
   }
@@ -233,12 +238,16 @@ final class SimulatedMember implements RaftHost {
         && !disk.isStateLost
         && cluster.listOtherMembers(this).stream().anyMatch(this::canRepairFrom)
         && (repairedMillis += POLL_INTERVAL_MILLIS) >= cluster.repairDurationMillis) {
-      saveCheckpoint();
-      disk.isIncomplete = false;
-      disk.isRepairingLoss = false;
-      replica.finishRepair();
+      finishRepair();
     }
     scheduleTask(POLL_INTERVAL_MILLIS, this::advanceRepair);
+  }
+
+  void finishRepair() {
+    saveCheckpoint();
+    disk.isIncomplete = false;
+    disk.isRepairingLoss = false;
+    replica.finishRepair();
   }
 
   private boolean canFetchFrom(SimulatedMember source) {

@@ -2,6 +2,7 @@ package io.intervalkv.simulation;
 
 import io.intervalkv.simulation.check.LeakChecker;
 import io.intervalkv.simulation.check.PlacementConvergence;
+import io.intervalkv.simulation.check.RecoveryChecker;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.check.RetentionChecker;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
@@ -51,6 +52,14 @@ public final class Simulation {
   /** With outages, other faults are rarer, so that the remaining members often have a leader. */
   private static final int OUTAGE_FAULT_INTERVAL_FACTOR = 5;
 
+  /** These values select none of the seeds that the build runs without slow repairs. */
+  static final long FIRST_SLOW_REPAIR_SEED = 6_000_001;
+
+  static final long SLOW_REPAIR_SEED_INTERVAL = 4;
+
+  /** A slow repair needs a long absence first. */
+  private static final Duration SLOW_REPAIR_EXTENSION = Duration.ofSeconds(8);
+
   /** These values select none of the seeds that the build runs without a change feed. */
   static final long FIRST_FEED_SEED = 503;
 
@@ -92,6 +101,7 @@ public final class Simulation {
             random,
             hasOverload(seed),
             seed >= FIRST_OUTAGE_SEED && seed % 2 == 0,
+            hasSlowRepairs(seed),
             hasFeed(seed),
             hasExpiry(seed),
             hasUpgrade(seed) ? new UpgradeScenario(cluster) : null);
@@ -114,6 +124,11 @@ public final class Simulation {
   private static boolean hasOverload(long seed) {
     return seed >= FIRST_OVERLOAD_SEED
         && (seed - FIRST_OVERLOAD_SEED) % OVERLOAD_SEED_INTERVAL == 0;
+  }
+
+  private static boolean hasSlowRepairs(long seed) {
+    return seed >= FIRST_SLOW_REPAIR_SEED
+        && (seed - FIRST_SLOW_REPAIR_SEED) % SLOW_REPAIR_SEED_INTERVAL == 0;
   }
 
   private static boolean hasFeed(long seed) {
@@ -150,16 +165,18 @@ public final class Simulation {
       RandomGenerator random,
       boolean hasOverload,
       boolean hasOutages,
+      boolean hasSlowRepairs,
       boolean hasFeed,
       boolean hasExpiry,
       @Nullable UpgradeScenario upgrade) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
     FaultInjector faults =
-        new FaultInjector(cluster, hasOutages ? OUTAGE_FAULT_INTERVAL_FACTOR : 1);
+        new FaultInjector(cluster, hasOutages || hasSlowRepairs ? OUTAGE_FAULT_INTERVAL_FACTOR : 1);
     RetentionChecker retention =
         new RetentionChecker(scheduler, cluster.getConfiguration().tuning().shard());
     cluster.getNetwork().addObserver(retention::observeFrame);
+    RecoveryChecker.startChecks(cluster);
     ReplicaComparator comparator = new ReplicaComparator(cluster);
     for (SimulatedNode node : cluster.getNodes()) {
       scheduler.schedule(random.nextLong(MAX_START_DELAY_NANOS), node::start);
@@ -178,6 +195,10 @@ public final class Simulation {
     Duration faultDuration = Draws.drawDuration(random, 3000, 10_000);
     if (hasOutages) {
       faults.startOutages();
+    }
+    if (hasSlowRepairs) {
+      faultDuration = faultDuration.plus(SLOW_REPAIR_EXTENSION);
+      faults.startSlowRepairs();
     }
     if (hasOverload) {
       new OverloadScenario(workload, cluster).startArrivals(faultDuration);

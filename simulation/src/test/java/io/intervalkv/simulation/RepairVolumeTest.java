@@ -189,6 +189,8 @@ class RepairVolumeTest {
     receiver.start();
     cluster.waitUntil("the repair", () -> repairBytes > SHARD_BYTES / 8);
     followers.getLast().cutPower();
+    // The leader refuses writes once it has noticed the failure.
+    advanceTime(Duration.ofMillis(300));
 
     Transaction transaction = database.beginTransaction();
     transaction.put(Key.of("key0"), new byte[1]);

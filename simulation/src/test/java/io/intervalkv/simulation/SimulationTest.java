@@ -154,6 +154,24 @@ class SimulationTest {
   }
 
   @Test
+  void passesSeedsWithSlowRepairs() {
+    List<SimulationResult> results =
+        LongStream.range(0, 12)
+            .parallel()
+            .map(
+                index ->
+                    Simulation.FIRST_SLOW_REPAIR_SEED
+                        + index * Simulation.SLOW_REPAIR_SEED_INTERVAL)
+            .mapToObj(seed -> Simulation.runSeed(seed, null))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
+        .flatMap(result -> result.counters().keySet())
+        .anyMatch(name -> name.startsWith("fault.beside_repair."));
+  }
+
+  @Test
   void passesSeedsWithAChangeFeedAndReachesItsExpiry() {
     List<SimulationResult> results =
         LongStream.range(0, FEED_SEED_COUNT)

@@ -3,6 +3,7 @@ package io.intervalkv.server.damage;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
@@ -136,6 +137,15 @@ public final class LoopRecovery implements RecoveryHost {
     LogCopy.copyFiles(logDirectory);
     record.lostLogShardIds.addAll(groupIds);
     record.writeFile();
+  }
+
+  @Override
+  public long recordGap(int groupId, long gapIndex) {
+    // The previous release cannot read a record with gaps.
+    if (gapIndex > 0 && map.getFormat().activeVersion() >= FormatRange.VERSION_7) {
+      record.gapIndexes.put(groupId, gapIndex);
+    }
+    return gapIndex > 0 ? gapIndex : record.gapIndexes.getOrDefault(groupId, 0L);
   }
 
   private int getReplicaCount() {

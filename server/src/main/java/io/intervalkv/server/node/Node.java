@@ -18,6 +18,7 @@ import io.intervalkv.server.loop.RoundClock;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;
 import io.intervalkv.server.peer.HealthMonitor;
+import io.intervalkv.server.replica.ReplicaContents;
 import io.intervalkv.server.time.ClusterClock;
 import io.intervalkv.server.time.HostReports;
 import io.intervalkv.server.time.TimeExchange;
@@ -143,6 +144,11 @@ public final class Node {
    */
   public boolean addLoopStatus(int loopIndex, NodeStatus status) {
     return loops.get(loopIndex).addStatus(status);
+  }
+
+  /** Passes each started replica of one loop to {@code action}. Must be called on that loop. */
+  public void forEachReplica(int loopIndex, Consumer<ReplicaContents> action) {
+    loops.get(loopIndex).forEachReplica(action);
   }
 
   /** Returns the map of one loop, unless it has not started. Must be called on that loop. */

@@ -10,6 +10,7 @@ import io.intervalkv.server.formation.KnownCluster;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.server.metrics.TransactionMetrics;
+import io.intervalkv.server.replica.ReplicaContents;
 import io.intervalkv.server.request.AccessPolicy;
 import io.intervalkv.server.request.RequestDispatcher;
 import io.intervalkv.storage.state.ReplicaChecksum;
@@ -22,6 +23,7 @@ import io.intervalkv.transport.Handshake;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -231,6 +233,12 @@ final class NodeLoop implements Acceptor {
   /** Returns null if the loop has not started. */
   @Nullable ClusterMap findClusterMap() {
     return runtime == null ? null : runtime.getClusterMap();
+  }
+
+  void forEachReplica(Consumer<ReplicaContents> action) {
+    if (runtime != null) {
+      runtime.getReplicas().forEach(replica -> action.accept(replica.getContents()));
+    }
   }
 
   void computeChecksums(BiConsumer<Integer, ReplicaChecksum> callback) {

@@ -33,12 +33,7 @@ final class RaftMessageCodec {
         writer.writeVarLong(request.previousIndex());
         writer.writeVarLong(request.previousTerm());
         writer.writeVarLong(request.commitIndex());
-        // The indexes follow from previousIndex.
-        for (LogEntry entry : request.entries()) {
-          writer.writeVarLong(entry.term());
-          writer.writeEnum(entry.type());
-          writer.writeBytes(entry.payload());
-        }
+        encodeEntries(request.entries(), writer);
       }
       case AppendResponse response -> {
         writeHeader(1, message, writer);
@@ -96,6 +91,27 @@ final class RaftMessageCodec {
         writer.writeVarLong(vote.lastPosition().index());
         writer.writeVarLong(vote.lastPosition().term());
       }
+      case RaftMessage.EntryRequest request -> {
+        writeHeader(10, message, writer);
+        writer.writeVarLong(request.firstIndex());
+      }
+      case RaftMessage.EntryResponse response -> {
+        writeHeader(11, message, writer);
+        writer.writeVarLong(response.firstIndex());
+        writer.writeVarLong(response.securedIndex());
+        writer.writeVarLong(response.basePosition().index());
+        writer.writeVarLong(response.basePosition().term());
+        encodeEntries(response.entries(), writer);
+      }
+    }
+  }
+
+  /** Omits the indexes, which follow from another field. */
+  private static void encodeEntries(List<LogEntry> entries, BinaryWriter writer) {
+    for (LogEntry entry : entries) {
+      writer.writeVarLong(entry.term());
+      writer.writeEnum(entry.type());
+      writer.writeBytes(entry.payload());
     }
   }
 
@@ -158,6 +174,14 @@ final class RaftMessageCodec {
               reader.readLong(),
               new LogPosition(reader.readVarLong(), reader.readVarLong()));
       case 9 -> new RaftMessage.SnapshotOffer(term, reader.readVarLong());
+      case 10 -> new RaftMessage.EntryRequest(term, reader.readVarLong());
+      case 11 -> {
+        long firstIndex = reader.readVarLong();
+        long securedIndex = reader.readVarLong();
+        LogPosition base = new LogPosition(reader.readVarLong(), reader.readVarLong());
+        yield new RaftMessage.EntryResponse(
+            term, firstIndex, securedIndex, base, decodeEntries(firstIndex, reader));
+      }
       default -> throw new MalformedDataException("unknown Raft message type " + type);
     };
   }
@@ -211,12 +235,17 @@ final class RaftMessageCodec {
     long previousIndex = reader.readVarLong();
     long previousTerm = reader.readVarLong();
     long commitIndex = reader.readVarLong();
+    List<LogEntry> entries = decodeEntries(previousIndex + 1, reader);
+    return new AppendRequest(term, epoch, previousIndex, previousTerm, commitIndex, entries);
+  }
+
+  private static List<LogEntry> decodeEntries(long firstIndex, BinaryReader reader) {
     List<LogEntry> entries = new ArrayList<>(4);
-    for (long index = previousIndex + 1; reader.hasRemaining(); index++) {
+    for (long index = firstIndex; reader.hasRemaining(); index++) {
       entries.add(
           new LogEntry(
               index, reader.readVarLong(), reader.readEnum(ENTRY_TYPES), reader.readBytes()));
     }
-    return new AppendRequest(term, epoch, previousIndex, previousTerm, commitIndex, entries);
+    return entries;
   }
 }

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>Add the target as a learner, in a membership labelled with the move's generation.
- *   <li>Once it has caught up, enter the joint membership in which it replaces the source.
+ *   <li>Once it has caught up, enter the joint membership in which it replaces the source. This
+ *       step and the exit wait until a majority of the resulting voters is complete and current.
  *   <li>If this replica is the source, transfer the leadership.
  *   <li>Leave the joint membership.
  *   <li>Report the result. The next map makes the source delete its data.
@@ -174,12 +175,12 @@ final class ReplicaMover {
     if (target == null) {
       return;
     }
-    if (markerIndex != 0 && target.matchIndex() >= markerIndex) {
+    Membership joint = membership.startReplacement(move.source(), move.target());
+    if (markerIndex != 0 && target.matchIndex() >= markerIndex && raft.canChangeMembership(joint)) {
       boolean isTimely = nowNanos <= markerDeadlineNanos;
       markerIndex = 0;
       if (isTimely) {
-        changeMembership(
-            membership.startReplacement(move.source(), move.target()), "move_joint_entries");
+        changeMembership(joint, "move_joint_entries");
       } else {
         lateMarkerCount++;
       }

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.raft.Credential;
+import io.intervalkv.raft.LogEntry;
+import io.intervalkv.raft.LogPosition;
 import io.intervalkv.raft.RaftMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,5 +30,21 @@ class RaftMessageCodecTest {
 
     assertThat(RaftMessageCodec.decodeMessage(new BinaryReader(frame.encodeToBytes())))
         .isEqualTo(message);
+  }
+
+  @Test
+  void decodesTheMessagesOfAnEntryFetch() {
+    LogEntry entry = new LogEntry(300, 4, LogEntry.Type.COMMAND, new byte[] {1, 2});
+    for (RaftMessage message :
+        List.of(
+            new RaftMessage.EntryRequest(5, 300),
+            new RaftMessage.EntryResponse(5, 300, 290, new LogPosition(310, 3), List.of()),
+            new RaftMessage.EntryResponse(5, 300, 290, new LogPosition(280, 3), List.of(entry)))) {
+      Encodable frame = writer -> RaftMessageCodec.encodeMessage(message, writer);
+
+      assertThat(RaftMessageCodec.decodeMessage(new BinaryReader(frame.encodeToBytes())))
+          .usingRecursiveComparison()
+          .isEqualTo(message);
+    }
   }
 }

@@ -5,6 +5,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +29,7 @@ public final class Scheduler {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private final Trace trace;
+  private Consumer<SimulatedProcess> taskListener = _ -> {};
   private long nowNanos;
   private boolean hasLatencyOutliers = true;
   private long eventCount;
@@ -58,6 +60,15 @@ public final class Scheduler {
   public void schedule(long delayNanos, Runnable action) {
     events.add(
         new Event(nowNanos + Math.clamp(delayNanos, 0, Long.MAX_VALUE / 2), eventCount++, action));
+  }
+
+  /** Passes the process to {@code listener} after each task that has not thrown. */
+  public void setTaskListener(Consumer<SimulatedProcess> listener) {
+    taskListener = listener;
+  }
+
+  void reportTaskEnd(SimulatedProcess process) {
+    taskListener.accept(process);
   }
 
   public void advanceTime(Duration duration) {

@@ -126,6 +126,7 @@ public final class SimulatedProcess {
         taskGuard.run();
       }
       task.run();
+      machine.getScheduler().reportTaskEnd(this);
     } catch (SimulationFailure failure) {
       throw failure;
     } catch (RuntimeException | Error exception) {

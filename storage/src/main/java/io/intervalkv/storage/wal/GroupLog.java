@@ -20,6 +20,9 @@ final class GroupLog {
   /** The state machine is durable through this index. */
   long flushedIndex;
 
+  /** The base index after the latest recovery that may have skipped entries, or 0. */
+  long gapIndex;
+
   /** During recovery: whether a record after the latest damage has shown the last position. */
   boolean isEndKnown;
 

@@ -127,6 +127,11 @@ final class GroupLogStore implements RaftLogStore {
   }
 
   @Override
+  public long getTruncatedIndex() {
+    return group.getBaseIndex() == group.gapIndex ? 0 : group.getBaseIndex();
+  }
+
+  @Override
   public ReplayLimiter getReplayLimiter() {
     return replayLimiter;
   }

@@ -27,4 +27,15 @@ public interface RecoveryHost {
    * {@code cause}. A later opening need not report the loss again.
    */
   void recordLoss(Set<Integer> groupIds, CorruptStorageException cause);
+
+  /**
+   * Records, before the log is used, that recovery may have skipped entries of a group through
+   * {@code gapIndex}. The log soon releases the segments that show this.
+   *
+   * @param gapIndex 0 if this recovery has skipped none
+   * @return the latest positive {@code gapIndex} of the group in any opening, or 0
+   */
+  default long recordGap(int groupId, long gapIndex) {
+    return gapIndex;
+  }
 }

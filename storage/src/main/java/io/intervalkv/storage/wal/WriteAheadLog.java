@@ -130,8 +130,12 @@ public final class WriteAheadLog implements AutoCloseable {
     relocator = new EntryRelocator(settings, state, segments, committer, this.backgroundExecutor);
     long remainingLoadedBytes = settings.maxLoadedBytes();
     for (Map.Entry<Integer, LogPosition> applied : appliedPositions.entrySet()) {
+      GroupLog group = state.getOrCreateGroup(applied.getKey());
+      long replayedBaseIndex = group.getBaseIndex();
       remainingLoadedBytes -=
           recoverGroup(applied.getKey(), applied.getValue(), remainingLoadedBytes);
+      boolean hasGap = recovery.getGapError() != null || group.getBaseIndex() != replayedBaseIndex;
+      group.gapIndex = host.recordGap(applied.getKey(), hasGap ? group.getBaseIndex() : 0);
     }
     endRecord.openFile(recovery.getLastSequence(), storedEnd);
   }
