@@ -26,7 +26,10 @@ public final class LinuxThreads {
   /** The size of a mask of 8,192 CPUs, which is the kernel's maximum. */
   private static final long CPU_MASK_BYTES = 1024;
 
-  private static final MethodHandle GETTID = linkFunction("gettid");
+  /** The number of {@code gettid} on x86-64. glibc has a function for it only since 2.30. */
+  private static final long SYS_GETTID = 186;
+
+  private static final MethodHandle SYSCALL = linkFunction("syscall", JAVA_LONG);
   private static final MethodHandle GETPRIORITY = linkFunction("getpriority", JAVA_INT, JAVA_INT);
   private static final MethodHandle SETPRIORITY =
       linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
@@ -62,7 +65,7 @@ public final class LinuxThreads {
   }
 
   public static int getThreadId() {
-    return callFunction(GETTID);
+    return callFunction(SYSCALL, SYS_GETTID);
   }
 
   /** Selects {@code SCHED_IDLE} or the default policy, and returns false if that is refused. */

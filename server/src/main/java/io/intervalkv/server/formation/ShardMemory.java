@@ -5,10 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The heap that replicas need without any data. See journal/connection-budgets.md. */
 public final class ShardMemory {
-  private static final long REPLICA_BYTES = 16 << 10;
+  /** Includes the two slabs of 32 KiB that a single buffered write takes. */
+  private static final long REPLICA_BYTES = 80 << 10;
 
-  /** Mostly the tables of read versions and outcomes. */
-  private static final long LEADER_BYTES = 324 << 10;
+  /** Mostly the tables of read versions and outcomes, and 16 KiB of the log's buffer. */
+  private static final long LEADER_BYTES = 340 << 10;
 
   private static final long ROUNDING_MEBIBYTES = 256;
 
@@ -28,14 +29,13 @@ public final class ShardMemory {
 
   /**
    * Returns why a node's share of a cluster does not fit into two fifths of {@code heapBytes}, or
-   * null. The share includes the leaderships that the node takes over from one failed node.
+   * null. The node may lead all of its replicas, because leaders gather.
    */
   public static @Nullable String findError(
       int shardCount, int replicationFactor, int nodeCount, long heapBytes) {
     long replicaCount =
         Math.ceilDiv((long) shardCount * Math.min(replicationFactor, nodeCount), nodeCount);
-    long leaderCount = Math.ceilDiv(replicaCount, Math.max(1, replicationFactor - 1));
-    long requiredHeapBytes = (replicaCount * REPLICA_BYTES + leaderCount * LEADER_BYTES) * 5 / 2;
+    long requiredHeapBytes = replicaCount * (REPLICA_BYTES + LEADER_BYTES) * 5 / 2;
     if (requiredHeapBytes <= heapBytes) {
       return null;
     }

@@ -12,11 +12,12 @@ class ShardMemoryTest {
   private static final long SMALLEST_HEAP_BYTES = 512L << 20;
 
   @Test
-  void acceptsAThousandShardsOnTheSmallestNodesButNotFourThousand() {
-    assertThat(ShardMemory.findError(1000, 3, 3, SMALLEST_HEAP_BYTES)).isNull();
+  void acceptsOnlyTheShardsThatANodeCanAllLead() {
+    assertThat(ShardMemory.findError(499, 3, 3, SMALLEST_HEAP_BYTES)).isNull();
+    assertThat(ShardMemory.findError(500, 3, 3, SMALLEST_HEAP_BYTES)).isNotNull();
     assertThat(ShardMemory.findError(4096, 3, 3, SMALLEST_HEAP_BYTES))
-        .contains("need --memory-mib 3584", "has 1024");
-    assertThat(ShardMemory.findError(4096, 3, 12, SMALLEST_HEAP_BYTES)).isNull();
+        .contains("need --memory-mib 8448", "has 1024");
+    assertThat(ShardMemory.findError(4096, 3, 25, SMALLEST_HEAP_BYTES)).isNull();
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommandLog {
   private static final int TARGET_ENTRY_BYTES = 256 * 1024;
   private static final int INITIAL_BUFFER_BYTES = 4096;
+  private static final int MAX_IDLE_BUFFER_BYTES = 16 << 10;
   private static final int PREFETCH_CALLBACK_COUNT = 32;
 
   private final ProposalScheduler scheduler;
@@ -190,7 +191,9 @@ public final class CommandLog {
     }
     byte[] payload = writer.toByteArray();
     writer.clear();
-    if (payload.length >= TARGET_ENTRY_BYTES) {
+    // The periodic bounds are a small entry, so an idle leader retains no large buffer.
+    if (payload.length >= TARGET_ENTRY_BYTES
+        || writer.getBuffer().length > MAX_IDLE_BUFFER_BYTES + 4L * payload.length) {
       writer = new BinaryWriter(INITIAL_BUFFER_BYTES);
     }
     long index = isStopped ? Proposer.REFUSED : proposer.propose(payload);

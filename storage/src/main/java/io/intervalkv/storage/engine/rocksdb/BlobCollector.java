@@ -52,7 +52,7 @@ final class BlobCollector implements AutoCloseable {
   private final RocksDbEngine engine;
   private final RocksDB database;
   private final ColumnFamilyHandle columnFamily;
-  private final CompactRangeOptions compactionOptions =
+  final CompactRangeOptions compactionOptions =
       new CompactRangeOptions()
           .setBottommostLevelCompaction(
               CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
@@ -252,6 +252,10 @@ final class BlobCollector implements AutoCloseable {
 
   /** Cheap, because the tables hold only keys. Its flush is atomic over all column families. */
   private boolean compactKeys() throws RocksDBException {
+    synchronized (compactionOptions) {
+      // An abort of all compactions sets this flag, and their resumption does not clear it.
+      compactionOptions.setCanceled(isSuspended);
+    }
     return engine.compactionGuard.compactColumnFamily(columnFamily, compactionOptions);
   }
 
@@ -267,8 +271,10 @@ final class BlobCollector implements AutoCloseable {
 
   /** While {@code newValue} is true, the collector runs no compaction. */
   void setSuspended(boolean newValue) {
-    isSuspended = newValue;
-    compactionOptions.setCanceled(newValue);
+    synchronized (compactionOptions) {
+      isSuspended = newValue;
+      compactionOptions.setCanceled(newValue);
+    }
   }
 
   /** Ends all flushes and compactions of the database, and waits for the collector's thread. */

@@ -35,6 +35,9 @@ public final class RocksDbDirectory implements EngineDirectory {
   private static final Pattern LATER_NAME = Pattern.compile(FIRST_NAME + "\\.([1-9][0-9]{0,8})");
   private static final String MARKER_SUFFIX = ".incomplete";
 
+  /** RocksDB links the files of a checkpoint into a directory with this suffix, and renames it. */
+  private static final String CHECKPOINT_SUFFIX = ".tmp";
+
   private final Path path;
   private final RocksDbResources resources;
   private final StorageDirectory directory;
@@ -67,6 +70,7 @@ public final class RocksDbDirectory implements EngineDirectory {
       if (Files.exists(path.resolve(formatName(number) + MARKER_SUFFIX))) {
         LocalDirectory.deleteTree(path.resolve(formatName(number)));
       }
+      LocalDirectory.deleteTree(path.resolve(formatName(number + 1) + CHECKPOINT_SUFFIX));
       RocksDbEngine.deleteTrashFiles(path.resolve(formatName(number)));
     }
   }

@@ -6,6 +6,8 @@ import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.ReplaceableEngine;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.state.StateCheck;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -80,6 +82,34 @@ class AbortedReplacementTest {
         Thread.sleep(20);
       }
     }
+  }
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  void collectsLargeValuesAfterAnAbortOfAllCompactions() throws InterruptedException {
+    try (RocksDbEngine engine = (RocksDbEngine) openDirectory().openEngine()) {
+      // This is what the abort does to a pending manual compaction.
+      engine.blobCollector.compactionOptions.setCanceled(true);
+      engine.write(batch -> batch.put(KeySpace.LARGE_ROWS, KEY, new byte[4 << 20]));
+      engine.flush();
+      engine.write(batch -> batch.delete(KeySpace.LARGE_ROWS, KEY));
+      engine.setReclamationUrgent(true);
+
+      while (engine.getLiveFileBytes() > 1 << 20) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  @Test
+  void deletesTheLinksOfAnInterruptedCheckpoint() throws IOException {
+    openDirectory().openEngine().close();
+    Path checkpoint = Files.createDirectory(loopDirectory.resolve("state.1.tmp"));
+    Files.createFile(checkpoint.resolve("000009.sst"));
+
+    openDirectory().openEngine().close();
+
+    assertThat(checkpoint).doesNotExist();
   }
 
   private RocksDbDirectory openDirectory() {
