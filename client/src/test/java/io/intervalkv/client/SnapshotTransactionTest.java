@@ -38,33 +38,32 @@ class SnapshotTransactionTest extends ScriptedSessionFixture {
   }
 
   @Test
-  void asksAllShardsOnlyIfTheVersionOfItsFirstReadIsInDoubt() {
+  void asksAllShardsBeforeItsFirstRead() {
     SnapshotTransaction snapshot = database.beginSnapshotTransaction();
     var first = snapshot.getAsync(KEY_1);
-    answerReadInDoubt(1, 20);
     answerVersionQuery(1, 20);
     answerVersionQuery(2, 90);
-    assertThat(answerReadInDoubt(1, 90).sessionVersion()).isEqualTo(90);
+    assertThat(answerRead(1, createRead(10, 90)).sessionVersion()).isEqualTo(90);
     getResult(first);
     assertThat(snapshot.getVersion()).hasValue(90);
 
-    var second = database.beginSnapshotTransaction().getAsync(KEY_1);
-    answerRead(1, createRead(10, 95));
+    var second = snapshot.getAsync(KEY_2);
+    assertThat(answerRead(2, createRead(10, 90)))
+        .isEqualTo(new Request.Read(90, 90, List.of(KEY_2)));
     assertThat(getResult(second)).isPresent();
     assertThat(cluster.calls).isEmpty();
   }
 
   @Test
-  void asksAllShardsIfTheVersionOfItsFirstScanIsInDoubt() {
+  void asksAllShardsBeforeItsFirstScan() {
     SnapshotTransaction snapshot = database.beginSnapshotTransaction();
     var page = snapshot.scanAsync(ScanQuery.of(KEY_1));
-    takeCall(Request.Scan.class, 1)
-        .sendReply(new Reply.ScanReply(List.of(), null, 1, 20, true, false));
     answerVersionQuery(1, 20);
     answerVersionQuery(2, 90);
-    Call repetition = takeCall(Request.Scan.class, 1);
-    assertThat(((Request.Scan) repetition.getRequest()).sessionVersion()).isEqualTo(90);
-    repetition.sendReply(new Reply.ScanReply(List.of(), null, 1, 90, true, false));
+
+    Call scan = takeCall(Request.Scan.class, 1);
+    assertThat(((Request.Scan) scan.getRequest()).sessionVersion()).isEqualTo(90);
+    scan.sendReply(new Reply.ScanReply(List.of(), null, 1, 90));
     getResult(page);
     assertThat(snapshot.getVersion()).hasValue(90);
   }
@@ -132,7 +131,6 @@ class SnapshotTransactionTest extends ScriptedSessionFixture {
         database.beginSnapshotTransaction(
             TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(20)));
     var first = snapshot.getAsync(KEY_1);
-    answerReadInDoubt(1, 20);
     answerVersionQuery(1, 20);
     loop.advanceMillis(8);
     answerRead(1, createRead(10, 30));
@@ -148,12 +146,6 @@ class SnapshotTransactionTest extends ScriptedSessionFixture {
     assertThatThrownBy(() -> getResult(changed))
         .hasCauseInstanceOf(DatabaseUnavailableException.class)
         .hasMessageContaining("not all shards answered");
-  }
-
-  private Request.Read answerReadInDoubt(int shardId, long version) {
-    Call call = takeCall(Request.Read.class, shardId);
-    call.sendReply(new Reply.ReadReply(List.of(createRead(10, version)), true, 0));
-    return (Request.Read) call.getRequest();
   }
 
   private SnapshotTransaction beginFreshSnapshot() {

@@ -10,7 +10,6 @@ import io.intervalkv.client.ReadView;
 import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.SessionToken;
-import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
@@ -224,13 +223,7 @@ final class TransactionStream implements GatewayCall {
     Duration timeout = Objects.requireNonNull(options.timeout());
     timer.setCallTimeout(timeout);
     if (message.getSnapshot()) {
-      // Without a token, any acknowledged commit may be one of this caller.
-      view =
-          database.beginSnapshotTransaction(
-              options,
-              callerToken == null
-                  ? SnapshotFreshness.SNAPSHOT_START
-                  : SnapshotFreshness.SESSION_START);
+      view = database.beginSnapshotTransaction(options);
       startTimer(timeout, "before the snapshot was closed");
       state = State.IDLE;
       return;

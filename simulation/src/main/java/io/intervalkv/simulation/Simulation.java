@@ -75,6 +75,14 @@ public final class Simulation {
 
   static final long LOSS_SEED_INTERVAL = 14;
 
+  /** These values select none of the seeds that the build runs with a correct cluster time. */
+  static final long FIRST_TIME_ERROR_SEED = 4_000_003;
+
+  static final long TIME_ERROR_SEED_INTERVAL = 7;
+
+  /** With errors of the cluster time, the faults last longer than its leases and disputes. */
+  private static final Duration TIME_ERROR_EXTENSION = Duration.ofSeconds(10);
+
   private Simulation() {}
 
   /**
@@ -104,6 +112,7 @@ public final class Simulation {
             hasSlowRepairs(seed),
             hasFeed(seed),
             hasExpiry(seed),
+            hasTimeErrors(seed),
             hasUpgrade(seed) ? new UpgradeScenario(cluster) : null);
       }
     } catch (RuntimeException exception) {
@@ -139,6 +148,11 @@ public final class Simulation {
     return seed >= FIRST_EXPIRY_SEED && (seed - FIRST_EXPIRY_SEED) % EXPIRY_SEED_INTERVAL == 0;
   }
 
+  private static boolean hasTimeErrors(long seed) {
+    return seed >= FIRST_TIME_ERROR_SEED
+        && (seed - FIRST_TIME_ERROR_SEED) % TIME_ERROR_SEED_INTERVAL == 0;
+  }
+
   private static boolean hasUpgrade(long seed) {
     return seed >= FIRST_UPGRADE_SEED && (seed - FIRST_UPGRADE_SEED) % UPGRADE_SEED_INTERVAL == 0;
   }
@@ -168,6 +182,7 @@ public final class Simulation {
       boolean hasSlowRepairs,
       boolean hasFeed,
       boolean hasExpiry,
+      boolean hasTimeErrors,
       @Nullable UpgradeScenario upgrade) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
@@ -193,6 +208,11 @@ public final class Simulation {
     comparator.samplePeriodically();
     checkMapsPeriodically(cluster);
     Duration faultDuration = Draws.drawDuration(random, 3000, 10_000);
+    if (hasTimeErrors) {
+      faultDuration = faultDuration.plus(TIME_ERROR_EXTENSION);
+      workload.allowClusterTimeErrors();
+      faults.startClusterTimeFaults();
+    }
     if (hasOutages) {
       faults.startOutages();
     }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.SnapshotFreshness;
 import io.intervalkv.client.SnapshotTransaction;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.Request;
@@ -26,6 +28,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,7 +101,8 @@ class ClusterTimeTest {
       runTrials(Duration.ofMillis(300));
       cluster.findLeader(shardId).orElseThrow().getMachine().advanceClocks(-30_000);
       for (int trial = 0; trial < 200; trial++) {
-        assertSnapshotIsFresh(keys.get(trial % 2), keys.get(1 - trial % 2));
+        assertSnapshotIsFresh(
+            keys.get(trial % 2), keys.get(1 - trial % 2), () -> SnapshotFreshness.SESSION_START);
       }
       cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
       waitUntilSynchronized();
@@ -354,6 +358,104 @@ class ClusterTimeTest {
     runTrials(Duration.ofSeconds(1));
   }
 
+  /** A step of the wall clocks, or an earlier start after a survey, lets the cluster time lead. */
+  @Test
+  void startsNoTimeBelowANodeThatKeptRunningWhileItWasCutOff() {
+    startCluster(0);
+    SimulatedNode survivor = cluster.addNode("zone0", 1);
+    survivor.start();
+    cluster.waitUntil(
+        "a tenth node", () -> cluster.findLatestMap().orElseThrow().getNodes().size() > NODE_COUNT);
+    setAllClocks(-5_000_000);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+    waitUntilSynchronized();
+    long version = commitPut(sessions.getFirst(), keys.getFirst());
+    long versionMicros = cluster.getScheduler().getNowNanos() / 1000;
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(node -> node != survivor).toList();
+    separateNodes(List.of(survivor));
+    others.forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+    others.forEach(SimulatedNode::start);
+
+    long newVersion = commitPut(sessions.getLast(), keys.getLast());
+
+    long survivorMicros = version + cluster.getScheduler().getNowNanos() / 1000 - versionMicros;
+    assertThat(newVersion - survivorMicros).isBetween(0L, 300_000L);
+  }
+
+  @Test
+  void synchronizesAfterARestartOfAllNodesWhileAShardIsDown() {
+    startCluster(0);
+    List<SimulatedNode> deadGroup = listReplicaNodes(findShardId(keys.getFirst()));
+    long version = commitPut(sessions.getFirst(), keys.getFirst());
+    cluster.getNodes().forEach(SimulatedNode::kill);
+
+    cluster.getNodes().stream()
+        .filter(node -> !deadGroup.contains(node))
+        .forEach(SimulatedNode::start);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(6));
+
+    assertThat(listUncertaintiesMicros()).hasSize(6).doesNotContain(0L);
+    assertThat(commitPut(sessions.getLast(), keys.getLast())).isGreaterThan(version);
+  }
+
+  /** The first grant of the second reference commits, but no node gets a sample of its epoch. */
+  @Test
+  void synchronizesAfterAnUnpublishedGrantWhileAShardIsDown() {
+    startCluster(0);
+    listReplicaNodes(findShardId(keys.getFirst())).forEach(SimulatedNode::kill);
+    FrameRule samples =
+        cluster.getNetwork().holdFrames(frame -> frame.purpose() == Handshake.Purpose.TIME);
+    for (int round = 0; round < 2; round++) {
+      SimulatedNode reference = cluster.findLeader(ClusterMap.METADATA_SHARD_ID).orElseThrow();
+      reference.kill();
+      cluster.getScheduler().advanceTime(Duration.ofMillis(round == 0 ? 700 : 0));
+      reference.start();
+      cluster.getScheduler().advanceTime(Duration.ofMillis(round == 0 ? 4500 : 0));
+    }
+
+    samples.remove();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+
+    assertThat(listUncertaintiesMicros()).hasSize(6).doesNotContain(0L);
+  }
+
+  @Test
+  void failsOverWithoutASecondWaitForTheTime() {
+    startCluster(0);
+    List<SimulatedNode> group = listReplicaNodes(findShardId(keys.getLast()));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    group.forEach(SimulatedNode::start);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(15));
+    commitPut(sessions.getLast(), keys.getLast());
+
+    findLeader(keys.getLast()).kill();
+    long startNanos = cluster.getScheduler().getNowNanos();
+    commitPut(sessions.getLast(), keys.getLast());
+
+    assertThat(cluster.getScheduler().getNowNanos() - startNanos).isLessThan(1_000_000_000);
+  }
+
+  @Test
+  void servesASessionThatIsAheadOfARestartedGroup() {
+    startCluster(0);
+    List<SimulatedNode> group = listReplicaNodes(findShardId(keys.getLast()));
+    separateNodes(group);
+    group.forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(12));
+    group.forEach(SimulatedNode::start);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    long version = commitPut(sessions.getFirst(), keys.getFirst());
+
+    assertThat(commitPut(sessions.getFirst(), keys.getLast())).isGreaterThan(version);
+
+    // The second session gets the time only from that group, which has caught up.
+    long startNanos = cluster.getScheduler().getNowNanos();
+    commitPut(sessions.getLast(), keys.getLast());
+    assertThat(cluster.getScheduler().getNowNanos() - startNanos).isLessThan(1_000_000_000);
+  }
+
   @Test
   void servesAfterARestartBetweenTheFirstLeaseAndTheFirstLoggedTime() {
     SimulatedCluster threeNodes =
@@ -432,6 +534,20 @@ class ClusterTimeTest {
             frame -> versionQueryCount += frame.isRequest(Request.GetFreshVersion.class) ? 1 : 0);
   }
 
+  private void separateNodes(List<SimulatedNode> side) {
+    List<Machine> machines = side.stream().map(SimulatedNode::getMachine).toList();
+    List<Machine> others =
+        cluster.getNodes().stream()
+            .map(SimulatedNode::getMachine)
+            .filter(machine -> !machines.contains(machine))
+            .toList();
+    cluster.getNetwork().addPartition(new Partition(machines, others, true, true));
+  }
+
+  private int findShardId(Key key) {
+    return sessions.getFirst().getClusterMap().findShard(key.getHashPosition()).shardId();
+  }
+
   private List<SimulatedNode> listReplicaNodes(int shardId) {
     return cluster.getNodes().stream()
         .filter(node -> node.getReplicas().stream().anyMatch(status -> status.shardId() == shardId))
@@ -504,11 +620,26 @@ class ClusterTimeTest {
     }
   }
 
+  /**
+   * Relies on the cluster time wherever there is one. A default snapshot would be fresh with any.
+   */
   private void assertSnapshotIsFresh(Key partition, Key firstKey) {
+    assertSnapshotIsFresh(
+        partition,
+        firstKey,
+        () ->
+            findLeader(firstKey).isLeadingWithTimeInDoubt()
+                ? SnapshotFreshness.SESSION_START
+                : SnapshotFreshness.FIRST_READ);
+  }
+
+  private void assertSnapshotIsFresh(
+      Key partition, Key firstKey, Supplier<SnapshotFreshness> freshness) {
     Key writtenKey =
         partition.withSort(Integer.toString(++trialCount).getBytes(StandardCharsets.UTF_8));
     commitPut(sessions.getFirst(), writtenKey);
-    SnapshotTransaction snapshot = sessions.getLast().beginSnapshotTransaction();
+    SnapshotTransaction snapshot =
+        sessions.getLast().beginSnapshotTransaction(TransactionOptions.DEFAULT, freshness.get());
     cluster.waitForResult(snapshot.getAsync(firstKey));
     assertThat(cluster.waitForResult(snapshot.getAsync(writtenKey))).isPresent();
   }

@@ -203,6 +203,22 @@ class SimulationTest {
   }
 
   @Test
+  void passesSeedsWithErrorsOfTheClusterTime() {
+    List<SimulationResult> results =
+        LongStream.range(0, 6)
+            .parallel()
+            .map(
+                index ->
+                    Simulation.FIRST_TIME_ERROR_SEED + index * Simulation.TIME_ERROR_SEED_INTERVAL)
+            .mapToObj(seed -> Simulation.runSeed(seed, null))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
+        .anyMatch(result -> result.counters().containsKey("fault.RAW_CLOCK_JUMP_OF_SHARD"));
+  }
+
+  @Test
   void givesOneTracePerSeed() {
     List<String> firstLines = new ArrayList<>();
     List<String> secondLines = new ArrayList<>();

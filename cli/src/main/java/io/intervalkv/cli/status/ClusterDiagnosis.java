@@ -266,7 +266,7 @@ final class ClusterDiagnosis {
       addFinding(
           Kind.TIME_UNSYNCHRONIZED,
           node,
-          "is not synchronized with the cluster time: real-time order is in doubt, and snapshots ask all shards");
+          "is not synchronized with the cluster time: real-time order is in doubt");
     }
   }
 

@@ -136,7 +136,7 @@ class StatusTextTest {
             "node 3 is draining, and has 11 replicas left",
             "node 7 gets no answer from the running nodes 11",
             "node 7 has a clock that differs from that of the cluster by 3000 ms",
-            "node 7 is not synchronized with the cluster time: real-time order is in doubt, and snapshots ask all shards",
+            "node 7 is not synchronized with the cluster time: real-time order is in doubt",
             "a replica is moving in 1 of 301 shards: 30");
   }
 

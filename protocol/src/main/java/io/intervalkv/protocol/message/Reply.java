@@ -57,8 +57,8 @@ public sealed interface Reply extends Encodable {
    * than the request if the values are large; the client requests the remaining keys again. It is
    * empty only if the {@link IntentClaim#readMode} of a claim allows that.
    *
-   * @param isVersionInDoubt whether the leader has selected the version without an upper bound of
-   *     the cluster time. It may then be below an acknowledged commit of another shard.
+   * @param isVersionInDoubt whether a snapshot of release 0.3.0 must run a version query, because
+   *     the version may be below an acknowledged commit of another shard
    * @param maxReaderVersion what other transactions' reads of the claimed keys already require a
    *     write by this attempt to exceed: 0 without a claim, and {@link Long#MAX_VALUE} if the
    *     attempt lacks an intent. It only predicts a vote.
@@ -235,6 +235,16 @@ public sealed interface Reply extends Encodable {
     }
   }
 
+  /** The highest {@link VersionReply} of all data shards other than {@code silentShardIds}. */
+  record ClusterVersionReply(long version, List<Integer> silentShardIds) implements Reply {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(30);
+      writer.writeLong(version);
+      writer.writeIntList(silentShardIds);
+    }
+  }
+
   /** The shard has committed a pin at or below {@code version}, or the pin's removal. */
   record PinReply(long version) implements Reply {
     @Override
@@ -372,6 +382,9 @@ public sealed interface Reply extends Encodable {
       case 20 -> new UndecidedReply(reader.readList(UndecidedVote::decode), reader.readVarInt());
       case 45 ->
           new TicketReply(reader.readLong(), PromiseStatus.decode(reader), reader.readLong());
+      case 30 ->
+          new ClusterVersionReply(
+              reader.readNonNegativeLong(), reader.readList(BinaryReader::readVarInt));
       case 29 -> new VersionReply(reader.readNonNegativeLong());
       default -> throw new MalformedDataException("unknown reply type " + type);
     };

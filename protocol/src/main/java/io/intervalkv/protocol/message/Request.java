@@ -100,6 +100,10 @@ public sealed interface Request extends Encodable {
    * @param atVersion the version to read at, or {@link #LATEST}
    * @param claim if not null, the request first queues for the intents of the first {@code
    *     claimedKeyCount} keys, in their order, and may be answered with {@link Reply.KeyOverloaded}
+   * @param silentShardIds the shards that have missed the version query of a snapshot at {@code
+   *     sessionVersion}. If there are any, a read of {@link #LATEST} is served at that version,
+   *     unless one of them may have selected a higher one for a commit of this shard. Format 6
+   *     omits them.
    */
   record Read(
       long sessionVersion,
@@ -107,7 +111,8 @@ public sealed interface Request extends Encodable {
       List<Key> keys,
       @Nullable IntentClaim claim,
       int claimedKeyCount,
-      TransactionTag tag)
+      TransactionTag tag,
+      List<Integer> silentShardIds)
       implements Request {
     public static final long LATEST = 0;
 
@@ -124,15 +129,30 @@ public sealed interface Request extends Encodable {
       this(sessionVersion, atVersion, keys, claim, claimedKeyCount, TransactionTag.NONE);
     }
 
+    public Read(
+        long sessionVersion,
+        long atVersion,
+        List<Key> keys,
+        @Nullable IntentClaim claim,
+        int claimedKeyCount,
+        TransactionTag tag) {
+      this(sessionVersion, atVersion, keys, claim, claimedKeyCount, tag, List.of());
+    }
+
     @Override
     public void encode(BinaryWriter writer) {
-      writer.writeByte(2);
+      boolean hasSilentShards =
+          !silentShardIds.isEmpty() && writer.getFormatVersion() >= FormatRange.VERSION_7;
+      writer.writeByte(hasSilentShards ? 28 : 2);
       writer.writeLong(sessionVersion);
       writer.writeVarLong(atVersion);
       writer.writeList(keys);
       writer.writeNullable(claim);
       writer.writeVarLong(claimedKeyCount);
       tag.encode(writer);
+      if (hasSilentShards) {
+        writer.writeIntList(silentShardIds);
+      }
     }
   }
 
@@ -321,6 +341,7 @@ public sealed interface Request extends Encodable {
    * @param maxRowCount from 1 to {@link Limits#MAX_PAGE_ROW_COUNT}
    * @param claim if not null, younger transactions cannot write in the range while the intent
    *     lasts. Intents on ranges are shared, so the request never queues.
+   * @param silentShardIds see {@link Read#silentShardIds}
    */
   record Scan(
       long sessionVersion,
@@ -329,7 +350,8 @@ public sealed interface Request extends Encodable {
       int maxRowCount,
       boolean isReverse,
       @Nullable IntentClaim claim,
-      TransactionTag tag)
+      TransactionTag tag,
+      List<Integer> silentShardIds)
       implements Request {
     public Scan(
         long sessionVersion,
@@ -338,12 +360,22 @@ public sealed interface Request extends Encodable {
         int maxRowCount,
         boolean isReverse,
         @Nullable IntentClaim claim) {
-      this(sessionVersion, atVersion, range, maxRowCount, isReverse, claim, TransactionTag.NONE);
+      this(
+          sessionVersion,
+          atVersion,
+          range,
+          maxRowCount,
+          isReverse,
+          claim,
+          TransactionTag.NONE,
+          List.of());
     }
 
     @Override
     public void encode(BinaryWriter writer) {
-      writer.writeByte(9);
+      boolean hasSilentShards =
+          !silentShardIds.isEmpty() && writer.getFormatVersion() >= FormatRange.VERSION_7;
+      writer.writeByte(hasSilentShards ? 31 : 9);
       writer.writeLong(sessionVersion);
       writer.writeVarLong(atVersion);
       range.encode(writer);
@@ -351,6 +383,9 @@ public sealed interface Request extends Encodable {
       writer.writeBoolean(isReverse);
       writer.writeNullable(claim);
       tag.encode(writer);
+      if (hasSilentShards) {
+        writer.writeIntList(silentShardIds);
+      }
     }
   }
 
@@ -386,6 +421,17 @@ public sealed interface Request extends Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       writer.writeByte(29);
+    }
+  }
+
+  /**
+   * Lets a leader send {@link GetFreshVersion} to all data shards; answered with {@link
+   * Reply.ClusterVersionReply}. In format 6 it is a {@code GetFreshVersion}, and answered like one.
+   */
+  record GetClusterVersion() implements Request {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(writer.getFormatVersion() >= FormatRange.VERSION_7 ? 30 : 29);
     }
   }
 

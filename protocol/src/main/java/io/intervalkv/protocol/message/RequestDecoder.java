@@ -14,6 +14,7 @@ import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import java.util.List;
 
 /** The inverse of the {@code encode} methods of {@link Request}. */
 final class RequestDecoder {
@@ -24,14 +25,15 @@ final class RequestDecoder {
     return switch (type) {
       case 0 -> new Request.GetClusterMap();
       case 1 -> new Request.GetStatus();
-      case 2 ->
+      case 2, 28 ->
           new Request.Read(
               reader.readNonNegativeLong(),
               reader.readVarLong(),
               reader.readList(Key::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
               reader.readNullable(IntentClaim::decode),
               reader.readVarInt(),
-              TransactionTag.decode(reader));
+              TransactionTag.decode(reader),
+              type == 28 ? reader.readList(BinaryReader::readVarInt) : List.of());
       case 3 -> decodePrepare(reader);
       case 4 ->
           new Request.Decide(
@@ -44,7 +46,7 @@ final class RequestDecoder {
           new Request.ReportResolved(
               reader.readVarInt(), reader.readNonNegativeLong(), reader.readNonNegativeLong());
       case 8 -> new Request.UpdateIntents(reader.readLong(), reader.readBoolean());
-      case 9 ->
+      case 9, 31 ->
           new Request.Scan(
               reader.readNonNegativeLong(),
               reader.readVarLong(),
@@ -52,7 +54,8 @@ final class RequestDecoder {
               reader.readVarInt(),
               reader.readBoolean(),
               reader.readNullable(IntentClaim::decode),
-              TransactionTag.decode(reader));
+              TransactionTag.decode(reader),
+              type == 31 ? reader.readList(BinaryReader::readVarInt) : List.of());
       case 10 ->
           new Request.Enumerate(
               reader.readNonNegativeLong(),
@@ -75,6 +78,7 @@ final class RequestDecoder {
               AttemptId.decode(reader), reader.readNonNegativeLong(), reader.readVarInt());
       case 20 -> new Request.ListUndecided(reader.readVarLong());
       case 29 -> new Request.GetFreshVersion();
+      case 30 -> new Request.GetClusterVersion();
       case 25 -> new Request.ReportLowDiskSpace(reader.readVarInt(), reader.readBoolean());
       case 32 -> new Request.ListNodes();
       case 33 ->

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.TaggedValues;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import java.util.List;
@@ -39,6 +40,22 @@ class EarlierFormatTest {
   void reportsADenialAsAnInvalidRequest() {
     assertThat(Reply.decode(encode(new Reply.Failure(ErrorCode.PERMISSION_DENIED, "denied"))))
         .isEqualTo(new Reply.Failure(ErrorCode.INVALID_REQUEST, "denied"));
+  }
+
+  @Test
+  void readsTheLatestStateInsteadOfNamingSilentShards() {
+    List<Key> keys = List.of(KEY);
+    Request read =
+        new Request.Read(5, Request.Read.LATEST, keys, null, 0, TransactionTag.NONE, List.of(2));
+
+    assertThat(Request.decode(encode(read)))
+        .isEqualTo(new Request.Read(5, Request.Read.LATEST, keys));
+  }
+
+  @Test
+  void asksOneShardInsteadOfACollector() {
+    assertThat(Request.decode(encode(new Request.GetClusterVersion())))
+        .isEqualTo(new Request.GetFreshVersion());
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +37,13 @@ class FrameCodecTest {
   @Test
   void decodesWhatItEncodes() {
     for (Encodable frame : generateFrames(100)) {
-      assertThat(decodeFrame(frame, frame.encodeToBytes()))
+      int version = FormatRange.SUPPORTED.maxVersion();
+      BinaryReader reader = new BinaryReader(frame.encodeToBytes(version), version);
+      assertThat(
+              (Object)
+                  (frame instanceof RequestFrame
+                      ? RequestFrame.decode(reader)
+                      : ReplyFrame.decode(reader)))
           .usingRecursiveComparison()
           .isEqualTo(frame);
     }

@@ -56,6 +56,7 @@ public final class FrameGenerator {
                 random.nextLong()),
             new Request.GetChecksum(),
             new Request.GetFreshVersion(),
+            new Request.GetClusterVersion(),
             new Request.UpdateRestore(generateRestoreRecord()),
             new Request.ListNodes(),
             new Request.UpdateFeed("é", generateLong(), random.nextLong()),
@@ -102,7 +103,8 @@ public final class FrameGenerator {
                 generateList(this::generateKey),
                 generateClaim(),
                 generateInt(),
-                generateTag()),
+                generateTag(),
+                generateList(this::generateInt)),
             new Request.UpdateIntents(random.nextLong(), random.nextBoolean()),
             new Request.Scan(
                 generateLong(),
@@ -111,7 +113,8 @@ public final class FrameGenerator {
                 generateInt(),
                 random.nextBoolean(),
                 generateClaim(),
-                generateTag()),
+                generateTag(),
+                generateList(this::generateInt)),
             new Request.Enumerate(
                 generateLong(),
                 generateKey(),
@@ -180,6 +183,7 @@ public final class FrameGenerator {
                 random.nextBoolean()),
             new Reply.UndecidedReply(generateList(this::generateUndecidedVote), generateInt()),
             new Reply.VersionReply(generateLong()),
+            new Reply.ClusterVersionReply(generateLong(), generateList(this::generateInt)),
             new Reply.RestoreReply(generateRestoreRecord()),
             new Reply.PinReply(generateLong()),
             new Reply.TicketReply(

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.raft.HistoryNumbers;
@@ -27,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataStateMachine implements StateMachine {
   /**
    * A command or the stored header. Each absent part takes no bytes, and each map takes more than
-   * the 8 of the time epoch, so a map alone is valid too.
+   * the 16 of the other parts, so a map alone is valid too.
    *
    * @param timeEpoch see {@link LeaseRecord#epoch}; 0 if it is absent
+   * @param wallLeadMicros see {@link LeaseRecord#wallLeadMicros}; absent if it is unknown
    */
-  record Content(@Nullable ClusterMap map, long timeEpoch) implements Encodable {
+  record Content(@Nullable ClusterMap map, long timeEpoch, long wallLeadMicros)
+      implements Encodable {
     @Override
     public void encode(BinaryWriter writer) {
       if (map != null) {
@@ -40,13 +43,19 @@ public final class MetadataStateMachine implements StateMachine {
       }
       if (timeEpoch > 0) {
         writer.writeLong(timeEpoch);
+        if (wallLeadMicros != LeaseRecord.UNKNOWN_LEAD) {
+          writer.writeLong(wallLeadMicros);
+        }
       }
     }
 
     static Content decode(byte[] bytes) {
       BinaryReader reader = new BinaryReader(bytes);
-      ClusterMap map = bytes.length > Long.BYTES ? ClusterMap.decode(reader) : null;
-      return new Content(map, reader.hasRemaining() ? reader.readNonNegativeLong() : 0);
+      ClusterMap map = bytes.length > 2 * Long.BYTES ? ClusterMap.decode(reader) : null;
+      return new Content(
+          map,
+          reader.hasRemaining() ? reader.readNonNegativeLong() : 0,
+          reader.hasRemaining() ? reader.readNonNegativeLong() : LeaseRecord.UNKNOWN_LEAD);
     }
   }
 
@@ -96,7 +105,7 @@ public final class MetadataStateMachine implements StateMachine {
     Content command = Content.decode(payload);
     if (payload.length > 0) {
       adoptContent(command);
-      state.putHeader(new Content(map, leases.epoch()));
+      state.putHeader(new Content(map, leases.epoch(), leases.wallLeadMicros()));
     }
     if (command.timeEpoch() > 0) {
       if (reference != null) {
@@ -113,7 +122,7 @@ public final class MetadataStateMachine implements StateMachine {
       mapListener.accept(map);
     }
     if (content.timeEpoch() > 0) {
-      leases = LeaseRecord.createForGrant(content.timeEpoch(), clock);
+      leases = LeaseRecord.createForGrant(content.timeEpoch(), content.wallLeadMicros(), clock);
     }
   }
 
@@ -156,8 +165,11 @@ public final class MetadataStateMachine implements StateMachine {
     }
 
     @Override
-    public void proposeGrant(long timeEpoch) {
-      proposer.propose(new Content(null, timeEpoch).encodeToBytes());
+    public void proposeGrant(long timeEpoch, long wallLeadMicros) {
+      boolean hasLead = getClusterMap().getFormat().activeVersion() >= FormatRange.VERSION_7;
+      proposer.propose(
+          new Content(null, timeEpoch, hasLead ? wallLeadMicros : LeaseRecord.UNKNOWN_LEAD)
+              .encodeToBytes());
     }
   }
 

@@ -43,6 +43,7 @@ public final class AccessPolicy {
           Request.Scan _,
           Request.Enumerate _,
           Request.GetFreshVersion _,
+          Request.GetClusterVersion _,
           Request.Pin _,
           Request.OpenFeed _,
           Request.ReadFeed _,

@@ -74,7 +74,7 @@ final class Grants {
       case Request.Enumerate page -> checkKey(page.position(), AccessLevel.READ);
       case Request.FeedRequest feed -> checkNamespace(feed.namespace(), AccessLevel.READ);
       case Request.Pin pin -> checkPin(pin.pinId());
-      case Request.UpdateIntents _, Request.GetFreshVersion _ -> null;
+      case Request.UpdateIntents _, Request.GetFreshVersion _, Request.GetClusterVersion _ -> null;
       // The default denies, so that a new kind of request cannot bypass the grants.
       default ->
           AccessPolicy.getRequiredRole(request) == AccessRole.CLIENT

@@ -90,7 +90,7 @@ public final class ClusterClock {
   /** The raw time at which the last gain that ended a lease is no longer disputed. */
   private volatile long disputeEndMicros = Long.MIN_VALUE;
 
-  private long epoch;
+  private volatile long epoch;
 
   /**
    * @param rawClock the nanoseconds of a monotonic clock that no time service adjusts
@@ -143,7 +143,11 @@ public final class ClusterClock {
             : Math.max(loggedMicros, current.lower().extendAsLower(nowMicros))
                 + lastUncertaintyMicros;
     long marginMicros = Math.min(getDisputedMicros(), MAX_DISPUTE_MARGIN_MICROS);
-    return new TimeReading(Math.max(1, versionMicros + marginMicros), nowMicros, isSynchronized);
+    return new TimeReading(
+        Math.max(1, versionMicros + marginMicros),
+        nowMicros,
+        isSynchronized,
+        /* isPossiblyLagging= */ epoch == 0);
   }
 
   /**
@@ -169,7 +173,7 @@ public final class ClusterClock {
 
   /** Returns how far {@code wallClockMicros} is ahead of the metadata replicas' median clock. */
   public long computeWallErrorMicros(long wallClockMicros) {
-    return isCurrent ? wallClockMicros - getEarliestMicros() - wallOffsetMicros : 0;
+    return epoch != 0 ? wallClockMicros - getEarliestMicros() - wallOffsetMicros : 0;
   }
 
   /** Returns whether leaders may serve. That is false for a short time after a start or a pause. */
@@ -301,7 +305,7 @@ public final class ClusterClock {
         epoch,
         interval.isLeased(nowMicros) ? interval.leaseEndMicros() - nowMicros : 0,
         wallOffsetMicros,
-        isCurrent);
+        isUsable());
   }
 
   /** Returns whether {@link #requestTime} was called since the last call of this method. */

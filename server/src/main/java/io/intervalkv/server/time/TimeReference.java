@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Until then, no lower bound may pass their upper bounds. A new leader with a lease therefore
  * continues within its own interval, and nodes notice nothing. Any other start, and any forward
  * step, waits for that expiry, so every node knows beforehand that it is not synchronized. A leader
- * without any upper bound also needs a {@link VersionSurvey}.
+ * without any upper bound starts above a {@link VersionSurvey}. It cannot ask a node that is cut
+ * off, so it also starts above the time that the wall clocks and their logged offset imply.
  */
 public final class TimeReference {
   /** The log of the metadata shard. */
@@ -29,7 +30,7 @@ public final class TimeReference {
     LeaseRecord getLeaseRecord();
 
     /** Logs a grant. Its commit is reported to {@link #handleCommit}. */
-    void proposeGrant(long epoch);
+    void proposeGrant(long epoch, long wallLeadMicros);
   }
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -47,11 +48,16 @@ public final class TimeReference {
   /** For this long, a start waits for the wall clocks of all hosts, and not only of a majority. */
   private static final long REPORT_TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
+  /** Limits the step that a correction of the wall clocks during an outage causes. */
+  private static final long MAX_ESTIMATE_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
+
   /** A period without a step of the cluster time. */
   private static final class Epoch {
     final long id;
 
-    /** The uncertainty at the takeover, which lasts until the raw time of the next field. */
+    /**
+     * The uncertainty at the takeover. Earlier leases last until the raw time of the next field.
+     */
     final long inheritedUncertaintyMicros;
 
     final long inheritedExpiryMicros;
@@ -79,6 +85,16 @@ public final class TimeReference {
       this.offsetMicros = offsetMicros;
       this.inheritedUncertaintyMicros = inheritedUncertaintyMicros;
       this.inheritedExpiryMicros = inheritedExpiryMicros;
+    }
+
+    /**
+     * The inherited uncertainty ends with a grant that was proposed after the earlier leases. Until
+     * that commits, a leader of a later term can still continue from one of them.
+     */
+    long getUncertaintyMicros() {
+      return leaseEndMicros - ClusterClock.LEASE_MICROS < inheritedExpiryMicros
+          ? inheritedUncertaintyMicros
+          : 0;
     }
 
     /** Returns the cluster time. Steering precedes each sample, so no two samples show a jump. */
@@ -166,7 +182,7 @@ public final class TimeReference {
         && nowMicros + ClusterClock.LEASE_MICROS - RENEWAL_INTERVAL_MICROS
             >= epoch.leaseEndMicros) {
       pendingGrant = new Grant(epoch, nowMicros);
-      log.proposeGrant(epoch.id);
+      log.proposeGrant(epoch.id, Math.max(0, -wallOffsetMicros));
     }
     publishSample();
   }
@@ -200,36 +216,86 @@ public final class TimeReference {
       long lowerOffsetMicros = own.earliestMicros() - clock.getRawMicros();
       return createEpoch(upperOffsetMicros, upperOffsetMicros - lowerOffsetMicros, expiryMicros);
     }
-    // An upper bound of the last epoch holds also after its lease, until this leader makes a step.
-    boolean hasOwnBound = own.latestMicros() > 0 && own.epoch() == leases.epoch();
     boolean isFirstEpoch = leases.epoch() == 0;
-    long latestMicros = hasOwnBound ? own.latestMicros() : isFirstEpoch ? 1 : surveyShards();
     boolean hasAllReports =
         hostReports.size() + 1 == TimeSources.listHostIds(log.getClusterMap()).size();
     boolean isReportWaitOver = nowMicros - startMicros > REPORT_TIMEOUT_MICROS;
     boolean hasWallClock = hasAllReports || (isReportWaitOver && hasMajority(hostReports));
+    long wallMicros = hasWallClock ? computeMedianWallClock(hostReports, nowMicros) : 0;
+    boolean haveAllRestarted = haveAllNodesRestarted(own, hostReports);
+    long boundMicros = findUpperBound(own, hostReports, nowMicros);
+    // A cluster of 0.2.0 has logged times without any epoch.
+    boolean isNewCluster = isFirstEpoch && own.earliestMicros() == 0;
+    long latestMicros =
+        boundMicros > 0
+            ? boundMicros
+            : isNewCluster ? 1 : estimateUpperBound(own, wallMicros, haveAllRestarted);
     // Without wall clocks, an earlier time continues, and a later step corrects it if necessary.
     if (latestMicros == 0
         || (!hasWallClock && (isFirstEpoch || !isReportWaitOver))
-        || (nowMicros < expiryMicros && !haveAllNodesRestarted(own, hostReports))) {
+        || (nowMicros < expiryMicros && !haveAllRestarted)) {
       return null;
     }
-    long wallMicros = hasWallClock ? computeMedianWallClock(hostReports, nowMicros) : 0;
     long clusterMicros = Math.max(own.earliestMicros(), latestMicros);
-    if (isStepPending || !hasOwnBound) {
+    if (isStepPending || boundMicros == 0) {
       clusterMicros = Math.max(clusterMicros, wallMicros);
     }
     isStepPending = false;
-    wallOffsetMicros = hasWallClock ? wallMicros - clusterMicros : 0;
+    wallOffsetMicros =
+        hasWallClock ? wallMicros - clusterMicros : -Math.max(0, leases.wallLeadMicros());
     return createEpoch(clusterMicros - nowMicros, 0, Long.MIN_VALUE);
   }
 
-  /** Returns an upper bound of the cluster time, or 0 until all shards have answered. */
-  private long surveyShards() {
-    if (survey == null) {
-      survey = new VersionSurvey(clock, requester, log.getClusterMap());
+  /**
+   * Returns the upper bound that any host has of the last epoch, or 0. It holds also after its
+   * lease, until this leader makes a step.
+   */
+  private long findUpperBound(
+      TimeSample own, List<HostReports.Report> hostReports, long nowMicros) {
+    long lastEpoch = log.getLeaseRecord().epoch();
+    if (own.latestMicros() > 0 && own.epoch() == lastEpoch) {
+      return own.latestMicros();
     }
-    return survey.pollLatestMicros(loop.getMonotonicNanos());
+    return hostReports.stream()
+        .map(HostReports.Report::frame)
+        .filter(frame -> frame.sample().latestMicros() > 0 && frame.sample().epoch() == lastEpoch)
+        .map(frame -> new TimeBound(frame.sample().latestMicros() + 1, frame.queryMicros()))
+        .mapToLong(bound -> bound.extendAsUpper(nowMicros))
+        .filter(micros -> micros >= own.earliestMicros())
+        .min()
+        .orElse(0);
+  }
+
+  /**
+   * Returns an upper bound of the cluster time, or 0 while there is none. The estimate from the
+   * wall clocks covers the nodes that are cut off. It also replaces the answers of silent shards,
+   * unless a known time shows that the wall clocks have stepped back.
+   *
+   * @param wallMicros the median wall clock, or 0
+   */
+  private long estimateUpperBound(TimeSample own, long wallMicros, boolean haveAllRestarted) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (survey == null) {
+      survey = new VersionSurvey(clock, requester, log.getClusterMap(), nowNanos);
+    }
+    long surveyMicros = survey.pollLatestMicros(nowNanos);
+    long leadMicros = log.getLeaseRecord().wallLeadMicros();
+    if (surveyMicros == 0
+        || wallMicros == 0
+        || leadMicros == LeaseRecord.UNKNOWN_LEAD
+        || (haveAllRestarted && survey.isComplete())) {
+      return survey.isComplete() ? surveyMicros : 0;
+    }
+    long estimateMicros =
+        wallMicros + leadMicros + (haveAllRestarted ? 0 : VersionSurvey.MARGIN_MICROS);
+    long minMicros = Math.max(own.earliestMicros(), surveyMicros - VersionSurvey.MARGIN_MICROS);
+    long maxMicros = Math.max(wallMicros, surveyMicros) + MAX_ESTIMATE_LEAD_MICROS;
+    // The lower bound of a node that has kept running since a lease depends on no wall clock.
+    boolean isPlausible =
+        own.epoch() != 0 || (minMicros <= estimateMicros && estimateMicros <= maxMicros);
+    return isPlausible || survey.isComplete()
+        ? Math.clamp(estimateMicros, surveyMicros, maxMicros)
+        : 0;
   }
 
   private Epoch createEpoch(long offsetMicros, long uncertaintyMicros, long inheritedExpiryMicros) {
@@ -283,11 +349,9 @@ public final class TimeReference {
     if (nowMicros >= epoch.leaseEndMicros) {
       return;
     }
-    long uncertaintyMicros =
-        nowMicros < epoch.inheritedExpiryMicros ? epoch.inheritedUncertaintyMicros : 0;
     clock.addSample(
         new TimeSample(
-            clusterMicros - uncertaintyMicros - 1,
+            clusterMicros - epoch.getUncertaintyMicros() - 1,
             clusterMicros,
             epoch.id,
             epoch.leaseEndMicros - nowMicros,

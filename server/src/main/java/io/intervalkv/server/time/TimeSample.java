@@ -13,7 +13,8 @@ import io.intervalkv.protocol.codec.Encodable;
  *     had no lease since its start or its last long pause
  * @param leaseMicros for how much longer no node's lower bound can pass this upper bound
  * @param wallOffsetMicros the median wall clock of the metadata replicas minus the cluster time
- * @param isCurrent false if {@code earliestMicros} may lag by the length of a restart or a pause
+ * @param isCurrent whether leaders may serve from {@code earliestMicros}. After a restart or a
+ *     pause, that takes a sample of the reference, or the timeout of any leader
  */
 record TimeSample(
     long earliestMicros,

@@ -12,9 +12,12 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Finds an upper bound of the cluster time for a reference that has none. Shards keep committing
- * without a reference, and no clock shows how far they have come, so each of them must answer.
+ * without a reference, so the bound is certain only once each of them has answered.
  */
 final class VersionSurvey {
+  /** Covers a node whose lower bound is slightly above those of all leaders. */
+  static final long MARGIN_MICROS = Limits.MAX_TIME_UNCERTAINTY_MICROS;
+
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ClusterClock clock;
@@ -23,10 +26,12 @@ final class VersionSurvey {
   /** The shards that have neither answered nor a pending request. */
   private final List<Integer> dueShardIds;
 
+  private final long timeoutEndNanos;
   private int missingCount;
   private TimeBound bound = TimeBound.UNKNOWN;
 
-  VersionSurvey(ClusterClock clock, ShardRequester requester, ClusterMap map) {
+  VersionSurvey(ClusterClock clock, ShardRequester requester, ClusterMap map, long monotonicNanos) {
+    this.timeoutEndNanos = monotonicNanos + TIMEOUT_NANOS;
     this.clock = clock;
     this.requester = requester;
     this.dueShardIds =
@@ -34,15 +39,21 @@ final class VersionSurvey {
     this.missingCount = dueShardIds.size();
   }
 
-  /** Returns the bound, or 0 after it has asked the shards whose answer is missing. */
+  boolean isComplete() {
+    return missingCount == 0;
+  }
+
+  /**
+   * Asks the shards whose answer is missing. Returns a bound for the others, or 0 while a shard is
+   * within its first timeout.
+   */
   long pollLatestMicros(long monotonicNanos) {
     List<Integer> shardIds = List.copyOf(dueShardIds);
     dueShardIds.clear();
     shardIds.forEach(shardId -> queryShard(shardId, monotonicNanos + TIMEOUT_NANOS));
-    // The margin covers a node whose lower bound is slightly above those of all leaders.
-    return missingCount > 0
-        ? 0
-        : bound.extendAsUpper(clock.getRawMicros()) + Limits.MAX_TIME_UNCERTAINTY_MICROS;
+    return isComplete() || monotonicNanos > timeoutEndNanos
+        ? bound.extendAsUpper(clock.getRawMicros()) + MARGIN_MICROS
+        : 0;
   }
 
   private void queryShard(int shardId, long deadlineNanos) {

@@ -96,6 +96,7 @@ class AccessPolicyTest {
           Request.DeclareCaller _,
           Request.Enumerate _,
           Request.GetFreshVersion _,
+          Request.GetClusterVersion _,
           Request.GetOutcome _,
           Request.OpenFeed _,
           Request.Pin _,

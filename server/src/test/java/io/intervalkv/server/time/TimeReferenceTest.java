@@ -24,7 +24,7 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
   private long rawMicros;
   private int readCountUntilStall = -1;
   private final ClusterClock clock = new ClusterClock(this::readRawNanos);
-  private final LeaseRecord leases = LeaseRecord.createForGrant(OLD_EPOCH, clock);
+  private final LeaseRecord leases = LeaseRecord.createForGrant(OLD_EPOCH, 0, clock);
   private int grantCount;
 
   /** The other nodes hold exact upper bounds of the old epoch, which no lower bound may pass. */
@@ -82,7 +82,7 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
   }
 
   @Override
-  public void proposeGrant(long epoch) {
+  public void proposeGrant(long epoch, long wallLeadMicros) {
     grantCount++;
   }
 }

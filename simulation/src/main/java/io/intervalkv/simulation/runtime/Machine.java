@@ -16,6 +16,7 @@ public final class Machine {
   private long clockOffsetMicros;
   private long monotonicOffsetNanos;
   private long rawOffsetNanos;
+  private long stoppedRawNanos = Long.MIN_VALUE;
   private int driftPpm;
   private long diskLatencyNanos = TimeUnit.MICROSECONDS.toNanos(300);
   private long networkDelayNanos;
@@ -66,7 +67,13 @@ public final class Machine {
   /** Returns the time of the oscillator, which no time service adjusts. */
   public long getRawNanos() {
     long nowNanos = scheduler.getNowNanos();
-    return nowNanos + nowNanos / 1000 * driftPpm / 1000 + rawOffsetNanos;
+    return Math.max(stoppedRawNanos, nowNanos + nowNanos / 1000 * driftPpm / 1000 + rawOffsetNanos);
+  }
+
+  /** Stops the oscillator for the next {@code micros}, while the processes continue. */
+  public void stopRawClock(long micros) {
+    stoppedRawNanos = getRawNanos();
+    rawOffsetNanos -= micros * 1000;
   }
 
   /** Sets the frequency error of the oscillator, without a jump of its time. */

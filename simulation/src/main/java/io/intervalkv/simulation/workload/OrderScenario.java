@@ -48,7 +48,7 @@ final class OrderScenario {
       reader.passToken(writer);
     }
     reader.runSnapshot(
-        hasToken ? SnapshotFreshness.FIRST_READ : SnapshotFreshness.SNAPSHOT_START,
+        hasToken ? SnapshotFreshness.FIRST_READ : SnapshotFreshness.SESSION_START,
         snapshot ->
             snapshot
                 .readKeys(List.of(), List.of(stateKey))

@@ -59,7 +59,8 @@ public abstract class KeyRead extends ReadScope.ShardRead {
             requestKeys,
             claim,
             claimedKeyCount,
-            scope.options.tag()));
+            scope.options.tag(),
+            scope.getSilentShardIds()));
   }
 
   @Override

@@ -81,15 +81,17 @@ public final class RangeRead extends ReadScope.ShardRead {
   }
 
   private void requestRows(int rowCount, @Nullable IntentClaim claim) {
+    List<Integer> silentShardIds = scope.getSilentShardIds();
     sendRequest(
         new Request.Scan(
             scope.getSessionVersion(),
-            atVersion,
+            silentShardIds.isEmpty() ? atVersion : Request.Read.LATEST,
             remainingRange,
             rowCount,
             isReverse,
             claim,
-            scope.options.tag()));
+            scope.options.tag(),
+            silentShardIds));
   }
 
   @Override
@@ -110,7 +112,8 @@ public final class RangeRead extends ReadScope.ShardRead {
       deletedRowCount += isDeleted.test(row.key()) ? 1 : 0;
       sizeBytes += (long) row.key().getSizeBytes() + row.value().length;
     }
-    atVersion = page.validThrough();
+    atVersion =
+        pageRanges.isEmpty() ? page.validThrough() : Math.min(atVersion, page.validThrough());
     validFrom = Math.max(validFrom, page.validFrom());
     Key lastKey = page.lastKey();
     pageRanges.add(

@@ -11,6 +11,7 @@ import io.intervalkv.protocol.message.Request;
 import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.diagnostics.TransactionTrace;
 import io.intervalkv.transport.routing.ShardRequester;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +44,10 @@ public abstract class ReadScope {
   /** Handles an exception of the size listener. The scope is cancelled before. */
   protected abstract void handleListenerFailure(Throwable failure);
 
-  /** Sees each reply before its read handles it. */
-  protected void observeReply(Reply reply) {}
+  /** Returns the {@link Request.Read#silentShardIds} of a read of the latest state. */
+  protected List<Integer> getSilentShardIds() {
+    return List.of();
+  }
 
   protected TransactionTrace getTrace() {
     return TransactionTrace.NONE;
@@ -145,7 +148,6 @@ public abstract class ReadScope {
         return;
       }
       finishRequest();
-      scope.observeReply(reply);
       scope.reportSize(reply);
       if (!scope.isCancelled && !acceptReply(reply)) {
         scope.cancelRequests();

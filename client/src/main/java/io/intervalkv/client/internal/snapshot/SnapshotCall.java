@@ -28,11 +28,11 @@ import java.util.function.Consumer;
 /** One read or scan outside a read-write transaction. Confined to the event loop. */
 final class SnapshotCall extends ReadScope {
   private final long sessionVersion;
+  private final List<Integer> silentShardIds;
   private final Admission admission;
   private final Consumer<SnapshotCall> operation;
   private final Consumer<Throwable> errorHandler;
   private List<Key> firstKeys = List.of();
-  private boolean isVersionInDoubt;
 
   /**
    * @param operation runs again, with another instance, if its first reads are not admitted
@@ -40,6 +40,7 @@ final class SnapshotCall extends ReadScope {
   SnapshotCall(
       Session session,
       long sessionVersion,
+      List<Integer> silentShardIds,
       long deadlineNanos,
       TransactionOptions options,
       Admission admission,
@@ -47,6 +48,7 @@ final class SnapshotCall extends ReadScope {
       Consumer<Throwable> errorHandler) {
     super(session, deadlineNanos, options);
     this.sessionVersion = sessionVersion;
+    this.silentShardIds = silentShardIds;
     this.admission = admission;
     this.operation = operation;
     this.errorHandler = errorHandler;
@@ -64,33 +66,22 @@ final class SnapshotCall extends ReadScope {
   }
 
   private void deferCall() {
-    SnapshotCall successor = createSuccessor(sessionVersion);
+    var successor =
+        new SnapshotCall(
+            session,
+            sessionVersion,
+            silentShardIds,
+            deadlineNanos,
+            options,
+            admission,
+            operation,
+            errorHandler);
     admission.deferAttempt(deadlineNanos, () -> successor.startCall(firstKeys), this::failCall);
   }
 
-  /** Runs the admitted operation again, with reads at or above {@code minVersion}. */
-  void repeatCall(long minVersion) {
-    operation.accept(createSuccessor(Math.max(sessionVersion, minVersion)));
-  }
-
-  private SnapshotCall createSuccessor(long newSessionVersion) {
-    var successor =
-        new SnapshotCall(
-            session, newSessionVersion, deadlineNanos, options, admission, operation, errorHandler);
-    successor.firstKeys = firstKeys;
-    return successor;
-  }
-
-  /** Returns whether any reply so far had {@link Reply.ReadReply#isVersionInDoubt}. */
-  boolean isVersionInDoubt() {
-    return isVersionInDoubt;
-  }
-
   @Override
-  protected void observeReply(Reply reply) {
-    isVersionInDoubt |=
-        (reply instanceof Reply.ReadReply read && read.isVersionInDoubt())
-            || (reply instanceof Reply.ScanReply scan && scan.isVersionInDoubt());
+  protected List<Integer> getSilentShardIds() {
+    return silentShardIds;
   }
 
   /** Reads {@code keys} at a version or at {@link Request.Read#LATEST}. */

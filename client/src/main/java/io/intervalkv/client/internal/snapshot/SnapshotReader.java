@@ -10,6 +10,7 @@ import io.intervalkv.client.VersionedValue;
 import io.intervalkv.client.internal.attempt.Admission;
 import io.intervalkv.client.internal.future.CallGroup;
 import io.intervalkv.client.internal.future.CommitGate;
+import io.intervalkv.client.internal.session.FreshVersionQuery;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -47,13 +49,8 @@ public sealed class SnapshotReader implements SnapshotTransaction permits Pinned
 
   private boolean isSelectingVersion;
 
-  /** Whether the call that selects the version has asked all shards. */
-  private boolean hasQueriedShards;
-
-  /**
-   * Why the version may be below a commit that {@link #freshness} requires, or null if it is not.
-   */
-  private @Nullable String freshnessFailure;
+  /** Null unless a shard has missed the version query, whose result may then be too low. */
+  private FreshVersionQuery.@Nullable Failure queryFailure;
 
   /** {@link Request.Read#LATEST} until it is selected. Written on the loop. */
   private volatile long version;
@@ -105,11 +102,7 @@ public sealed class SnapshotReader implements SnapshotTransaction permits Pinned
             call.readKeys(
                 copiedKeys,
                 getRequestVersion(),
-                values -> {
-                  if (!repeatIfVersionIsInDoubt(call)) {
-                    alignValues(call, values, resultHandler);
-                  }
-                }));
+                values -> alignValues(call, values, resultHandler)));
   }
 
   @Override
@@ -134,9 +127,6 @@ public sealed class SnapshotReader implements SnapshotTransaction permits Pinned
                 query,
                 getRequestVersion(),
                 range -> {
-                  if (repeatIfVersionIsInDoubt(call)) {
-                    return;
-                  }
                   if (version == Request.Read.LATEST) {
                     selectVersion(range.validThrough());
                   }
@@ -146,34 +136,15 @@ public sealed class SnapshotReader implements SnapshotTransaction permits Pinned
                 }));
   }
 
-  /**
-   * Discards the result of {@code call} and returns true if it would select a version that may be
-   * below an acknowledged commit. The call then runs again, after a query of all shards.
-   */
-  private boolean repeatIfVersionIsInDoubt(SnapshotCall call) {
-    if (version != Request.Read.LATEST
-        || !call.isVersionInDoubt()
-        || hasQueriedShards
-        || freshness == SnapshotFreshness.FIRST_READ) {
-      return false;
-    }
-    queryShards(call.deadlineNanos, () -> call.repeatCall(session.versions.getVersion()));
-    return true;
+  private List<Integer> getSilentShardIds() {
+    return queryFailure == null || version == Request.Read.LATEST
+        ? List.of()
+        : queryFailure.silentShardIds();
   }
 
-  private void queryShards(long deadlineNanos, Runnable continuation) {
-    hasQueriedShards = true;
-    session.versions.freshVersionQuery.raiseSessionVersion(
-        deadlineNanos,
-        failure -> {
-          freshnessFailure = failure;
-          continuation.run();
-        });
-  }
-
-  /** After a {@link #freshnessFailure}, only the latest state proves that a result is fresh. */
+  /** After a {@link #queryFailure}, each shard decides whether it may read at the version. */
   private long getRequestVersion() {
-    return freshnessFailure == null ? version : Request.Read.LATEST;
+    return queryFailure == null ? version : Request.Read.LATEST;
   }
 
   /** Fails {@code call} and returns false if its result is not valid at the snapshot's version. */
@@ -182,7 +153,7 @@ public sealed class SnapshotReader implements SnapshotTransaction permits Pinned
       call.failCall(
           new DatabaseUnavailableException(
               "the snapshot cannot order a write at version %d, because %s; begin a new snapshot"
-                  .formatted(validFrom, freshnessFailure)));
+                  .formatted(validFrom, Objects.requireNonNull(queryFailure).cause())));
     }
     return validFrom <= version;
   }
@@ -243,6 +214,7 @@ public sealed class SnapshotReader implements SnapshotTransaction permits Pinned
             new SnapshotCall(
                     session,
                     startVersion,
+                    getSilentShardIds(),
                     deadlineNanos,
                     options,
                     admission,
@@ -269,12 +241,15 @@ public sealed class SnapshotReader implements SnapshotTransaction permits Pinned
       session.versions.pendingTokens.verifyVersion(version, deadlineNanos, handler);
     } else if (version != Request.Read.LATEST) {
       handler.accept(version);
-    } else if (freshness == SnapshotFreshness.SNAPSHOT_START) {
-      queryShards(deadlineNanos, () -> resolveTokens(deadlineNanos, handler));
-    } else {
-      hasQueriedShards = false;
-      freshnessFailure = null;
+    } else if (freshness == SnapshotFreshness.FIRST_READ) {
       resolveTokens(deadlineNanos, handler);
+    } else {
+      session.versions.freshVersionQuery.raiseSessionVersion(
+          deadlineNanos,
+          failure -> {
+            queryFailure = failure;
+            resolveTokens(deadlineNanos, handler);
+          });
     }
   }
 

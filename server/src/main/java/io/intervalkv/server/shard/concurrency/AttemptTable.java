@@ -137,8 +137,7 @@ public final class AttemptTable {
   public long computeVersionCoveringVotes(long sessionVersion) {
     long version = bounds.computeFreshVersion(sessionVersion);
     for (ShardAttempt attempt : listVotedAttempts()) {
-      version =
-          Math.max(version, Math.max(attempt.getLower(), attempt.getVote().preferredVersion()));
+      version = Math.max(version, attempt.computeCoveredVersion());
     }
     return version;
   }

@@ -149,6 +149,11 @@ public final class ShardAttempt extends KeyHolder {
     return Objects.requireNonNull(vote, "attempt is not voted");
   }
 
+  /** Returns the highest commit version that this vote can cause. */
+  long computeCoveredVersion() {
+    return Math.max(getVote().lower(), getVote().preferredVersion());
+  }
+
   @Override
   public int[] getParticipants() {
     return getAccept().participants();

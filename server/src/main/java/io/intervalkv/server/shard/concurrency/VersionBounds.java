@@ -2,6 +2,7 @@ package io.intervalkv.server.shard.concurrency;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
+import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.replicated.EarlyCollection;
@@ -19,6 +20,7 @@ public final class VersionBounds {
   private final LoopContext loopContext;
   private final CommandLog log;
   private final long maxClockLeadMicros;
+  private final ForeignVersions foreignVersions;
 
   /** The maximum of all commit versions and read barriers in the log. */
   private long maxVersion;
@@ -37,6 +39,7 @@ public final class VersionBounds {
     this.log = log;
     this.maxClockLeadMicros = TimeUnit.MICROSECONDS.convert(settings.maxClockLead());
     this.maxVersion = stateMachine.getMaxVersion();
+    this.foreignVersions = new ForeignVersions(maxVersion);
     this.proposedBounds = stateMachine.getBounds();
     this.voteFloorVersion = proposedBounds.gcVersion();
     this.earlyCollection = stateMachine.getEarlyCollection();
@@ -55,7 +58,29 @@ public final class VersionBounds {
   }
 
   public boolean isFutureTime(long micros) {
-    return micros > loopContext.getClusterMicros() + maxClockLeadMicros;
+    return micros > loopContext.getClusterMicros() + maxClockLeadMicros
+        && micros > getCatchUpLimitMicros() + maxClockLeadMicros;
+  }
+
+  /** Lets a node whose time lags after an outage catch up with the version of a session. */
+  public void observeSessionVersion(long version) {
+    long pastMicros = version - Limits.MAX_TIME_UNCERTAINTY_MICROS - Limits.MAX_VERSION_LEAD_MICROS;
+    if (version > 0 && pastMicros > loopContext.getClusterMicros()) {
+      loopContext.observeLoggedTime(Math.min(pastMicros, getCatchUpLimitMicros()));
+    }
+  }
+
+  /**
+   * Neither the wall clock nor a session may move the time alone, because that cannot be undone.
+   */
+  private long getCatchUpLimitMicros() {
+    return loopContext.readClusterTime().isPossiblyLagging()
+        ? loopContext.getEventLoop().getWallClockMicros()
+        : 0;
+  }
+
+  public ForeignVersions getForeignVersions() {
+    return foreignVersions;
   }
 
   /**

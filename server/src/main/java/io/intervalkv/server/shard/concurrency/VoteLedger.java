@@ -229,6 +229,9 @@ public final class VoteLedger {
     KeyState[] heldStates = attempt.getHeldStates();
     List<PendingAdd> adds = attempt.getAdds();
     List<ScanRange> heldRanges = attempt.getHeldRanges();
+    if (decision instanceof Committed(long version)) {
+      bounds.getForeignVersions().recordCommit(attempt, version);
+    }
     attempts.markDecided(attempt, decision, batch);
     if (decision instanceof Committed(long version)) {
       installEffects(heldStates, attempt.getWriteCount(), adds, version, commitMicros, batch);

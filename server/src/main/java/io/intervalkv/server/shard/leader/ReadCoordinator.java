@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -8,6 +9,7 @@ import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.time.TimeReading;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ final class ReadCoordinator {
   private static final long STALL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final LoopContext loopContext;
+  private final int shardId;
   private final ShardStateMachine stateMachine;
   private final VersionBounds bounds;
   private final RestoreLock restoreLock;
@@ -26,11 +29,13 @@ final class ReadCoordinator {
 
   ReadCoordinator(
       LoopContext loopContext,
+      int shardId,
       ShardStateMachine stateMachine,
       VersionBounds bounds,
       RestoreLock restoreLock,
       RecoveryService recovery) {
     this.loopContext = loopContext;
+    this.shardId = shardId;
     this.stateMachine = stateMachine;
     this.bounds = bounds;
     this.restoreLock = restoreLock;
@@ -41,6 +46,28 @@ final class ReadCoordinator {
     return atVersion == Request.Read.LATEST
         ? bounds.computeFreshVersion(sessionVersion)
         : atVersion;
+  }
+
+  /** See {@link VersionBounds#observeSessionVersion}. */
+  void observeSessionVersion(long version) {
+    bounds.observeSessionVersion(version);
+  }
+
+  /**
+   * Returns whether a version query that has got no answer from {@code silentShardIds} may have
+   * missed a decided commit of this shard above {@code version}.
+   */
+  boolean mayHaveMissedCommit(long version, List<Integer> silentShardIds) {
+    return silentShardIds.contains(shardId)
+        || bounds.getForeignVersions().hasCommitAbove(version, silentShardIds);
+  }
+
+  /**
+   * Returns whether all latest reads are marked as in doubt. Only sessions of format 6 use that
+   * mark, and it makes them run the version query that later sessions always run.
+   */
+  boolean isVersionQueryRequired() {
+    return loopContext.getClusterMap().getFormat().activeVersion() >= FormatRange.VERSION_7;
   }
 
   /** See {@link LoopContext#readClusterTime}. */

@@ -11,6 +11,7 @@ import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,10 @@ abstract class ReadOperation implements Runnable {
   final Responder responder;
 
   /** Whether the result must include every commit that was acknowledged before the request. */
-  final boolean isLatest;
+  boolean isLatest;
+
+  /** See {@link Request.Read#silentShardIds}. */
+  private final List<Integer> silentShardIds;
 
   /** The time from which a latest read has selected its version; otherwise null. */
   private @Nullable TimeReading reading;
@@ -37,12 +41,19 @@ abstract class ReadOperation implements Runnable {
   private Reply.@Nullable Failure blockedFailure;
 
   ReadOperation(
-      ReadCoordinator coordinator, Responder responder, long sessionVersion, long atVersion) {
+      ReadCoordinator coordinator,
+      Responder responder,
+      long sessionVersion,
+      long atVersion,
+      List<Integer> silentShardIds) {
     this.coordinator = coordinator;
     this.responder = responder;
-    this.isLatest = atVersion == Request.Read.LATEST;
+    this.silentShardIds = silentShardIds;
+    coordinator.observeSessionVersion(Math.max(sessionVersion, atVersion));
+    long readVersion = silentShardIds.isEmpty() ? atVersion : sessionVersion;
+    this.isLatest = readVersion == Request.Read.LATEST;
     this.reading = isLatest ? coordinator.readClusterTime() : null;
-    this.version = coordinator.selectVersion(sessionVersion, atVersion);
+    this.version = coordinator.selectVersion(sessionVersion, readVersion);
   }
 
   /**
@@ -75,6 +86,11 @@ abstract class ReadOperation implements Runnable {
 
   /** See {@link Reply.ReadReply#isVersionInDoubt}. */
   final boolean isVersionInDoubt() {
+    return isUnsynchronized() || (isLatest && coordinator.isVersionQueryRequired());
+  }
+
+  /** Returns whether a latest read has selected its version without an upper bound of the time. */
+  final boolean isUnsynchronized() {
     return reading != null && !reading.isSynchronized();
   }
 
@@ -208,6 +224,13 @@ abstract class ReadOperation implements Runnable {
     }
   }
 
+  private void startLatestRound() {
+    isLatest = true;
+    reading = coordinator.readClusterTime();
+    version = coordinator.selectVersion(version, Request.Read.LATEST);
+    startRound();
+  }
+
   private void finishStep() {
     if (--pendingStepCount > 0) {
       return;
@@ -217,9 +240,14 @@ abstract class ReadOperation implements Runnable {
     } else if (isFirstRound && reading != null && coordinator.isTimeDisproved(reading)) {
       // The version may be below an acknowledged commit, and would bound a snapshot or a commit.
       coordinator.countEvent("reads_with_disproved_time");
-      reading = coordinator.readClusterTime();
-      version = coordinator.selectVersion(version, Request.Read.LATEST);
-      startRound();
+      startLatestRound();
+      return;
+    } else if (!isLatest
+        && !silentShardIds.isEmpty()
+        && coordinator.mayHaveMissedCommit(version, silentShardIds)) {
+      // Each writer that was undecided during the version query has been awaited by now.
+      coordinator.countEvent("reads_with_uncovered_version");
+      startLatestRound();
       return;
     } else if (isLatest
         && isFirstRound

@@ -50,6 +50,7 @@ final class ShardLeader implements LeaderService {
   private final LeaderDiagnostics diagnostics;
   private final RecoveryService recovery;
   private final ReadService reads;
+  private final SharedVersionQuery versionQuery;
   private final IntentTable intents;
   private final CommitService commits;
   private final RequestChecker checker;
@@ -124,8 +125,9 @@ final class ShardLeader implements LeaderService {
     recovery =
         new RecoveryService(context, term, settings, shardId, attempts, decisions, collector);
     ReadCoordinator coordinator =
-        new ReadCoordinator(context, stateMachine, bounds, restoreLock, recovery);
+        new ReadCoordinator(context, shardId, stateMachine, bounds, restoreLock, recovery);
     reads = new ReadService(coordinator, term, store, log, bounds, keys, ranges, attempts);
+    versionQuery = new SharedVersionQuery(context, term);
     intents = new IntentTable(context, term, keys, ranges, roundTrip, contention, reads);
     PrepareService prepares =
         new PrepareService(
@@ -237,6 +239,7 @@ final class ShardLeader implements LeaderService {
       }
       case Request.FeedRequest feedRequest -> feeds.handleRequest(feedRequest, responder);
       case Request.GetFreshVersion _ -> reads.sendFreshVersion(responder);
+      case Request.GetClusterVersion _ -> versionQuery.addCaller(responder);
       case Request.UpdateRestore update -> {
         if (admitRequest(checker.checkRestore(update.record()), responder)) {
           restoreLock.logRecord(update.record(), responder);

@@ -1,0 +1,97 @@
+package io.intervalkv.simulation.fault;
+
+import static io.intervalkv.simulation.runtime.Draws.drawDuration;
+import static io.intervalkv.simulation.runtime.Draws.drawElement;
+import static io.intervalkv.simulation.runtime.Draws.drawLogUniform;
+import static io.intervalkv.simulation.runtime.Draws.drawSubset;
+
+import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.transport.Handshake;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Makes the nodes disagree about the cluster time, also in ways that no node can detect. That loses
+ * the real-time order of versions, but must leave every read and default snapshot fresh.
+ */
+final class ClusterTimeFaults {
+  private enum Kind {
+    /** The raw clocks of some nodes gain or lose the same time. */
+    RAW_CLOCK_JUMP,
+    /** The same for the replicas of one shard, which then get no sample and send none. */
+    RAW_CLOCK_JUMP_OF_SHARD,
+    /** All nodes but one restart with earlier wall clocks, and get no sample from that one. */
+    RESTART_BESIDE_SURVIVOR
+  }
+
+  private static final long MAX_JUMP_MICROS = TimeUnit.SECONDS.toMicros(2);
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final RepairScheduler repairs;
+
+  ClusterTimeFaults(SimulatedCluster cluster, RandomGenerator random, RepairScheduler repairs) {
+    this.cluster = cluster;
+    this.random = random;
+    this.repairs = repairs;
+  }
+
+  void scheduleFault() {
+    repairs.scheduleFault(
+        drawDuration(random, 500, 6000),
+        () -> {
+          injectFault(drawElement(random, List.of(Kind.values())));
+          scheduleFault();
+        });
+  }
+
+  private void injectFault(Kind kind) {
+    List<SimulatedNode> nodes = cluster.getNodes();
+    List<SimulatedNode> targets =
+        switch (kind) {
+          case RAW_CLOCK_JUMP -> drawSubset(random, nodes, random.nextInt(1, nodes.size()));
+          case RAW_CLOCK_JUMP_OF_SHARD ->
+              listReplicaNodes(random.nextInt(cluster.getConfiguration().shardCount() + 1));
+          case RESTART_BESIDE_SURVIVOR -> drawSubset(random, nodes, nodes.size() - 1);
+        };
+    List<Machine> machines = targets.stream().map(SimulatedNode::getMachine).toList();
+    long jumpMicros = drawLogUniform(random, 1000, MAX_JUMP_MICROS);
+    cluster.getScheduler().getTrace().recordEvent("fault." + kind, machines + " by " + jumpMicros);
+    if (kind != Kind.RAW_CLOCK_JUMP) {
+      dropSamples(machines, drawDuration(random, 2000, 15_000));
+    }
+    if (kind == Kind.RESTART_BESIDE_SURVIVOR) {
+      for (SimulatedNode node : targets) {
+        node.kill();
+        node.getMachine().setClockOffsetMicros(-jumpMicros);
+        repairs.scheduleRepair(drawDuration(random, 100, 3000), node::start);
+      }
+    } else if (random.nextBoolean()) {
+      machines.forEach(machine -> machine.advanceClocks(jumpMicros));
+    } else {
+      machines.forEach(machine -> machine.stopRawClock(jumpMicros));
+    }
+  }
+
+  private List<SimulatedNode> listReplicaNodes(int shardId) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.getReplicas().stream().anyMatch(status -> status.shardId() == shardId))
+        .toList();
+  }
+
+  private void dropSamples(List<Machine> side, Duration duration) {
+    FrameRule rule =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.purpose() == Handshake.Purpose.TIME
+                        && side.contains(frame.source()) != side.contains(frame.target()));
+    repairs.scheduleRepair(duration, rule::remove);
+  }
+}
