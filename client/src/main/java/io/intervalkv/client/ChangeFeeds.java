@@ -65,8 +65,9 @@ public interface ChangeFeeds {
   }
 
   /**
-   * Reads about {@code targetBytes} of changes, and does not wait for new ones. Large values can
-   * add up to 13 MiB.
+   * Reads about {@code targetBytes} of changes, and does not wait for new ones. A page has at most
+   * twice that and one large value. If some shards do not answer, it has the changes of the others,
+   * and is not caught up; the call fails only if those have none.
    *
    * @throws FeedExpiredException if the feed no longer has the cursor's next change
    * @throws FeedNotFoundException if the feed was deleted

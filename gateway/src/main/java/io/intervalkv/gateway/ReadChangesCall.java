@@ -7,12 +7,16 @@ import io.intervalkv.gateway.v1.ReadChangesRequest;
 import io.intervalkv.gateway.v1.ReadChangesResponse;
 import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.Limits;
 import java.util.concurrent.CompletableFuture;
 
 /** One {@code ReadChanges} call. */
 final class ReadChangesCall extends UnaryCall<ReadChangesResponse> {
   /** With the excess of a page of large values, a response stays below the message limit. */
   private static final int TARGET_BYTES = 1 << 20;
+
+  /** What a call can hold before its size is known; see {@link ChangeFeeds#readChanges}. */
+  private static final int MAX_PAGE_BYTES = 2 * TARGET_BYTES + Limits.MAX_VALUE_BYTES;
 
   ReadChangesCall(
       SessionLoop session,
@@ -25,7 +29,7 @@ final class ReadChangesCall extends UnaryCall<ReadChangesResponse> {
   @Override
   CompletableFuture<ReadChangesResponse> executeRequest(EncodedRequest request) {
     ChangeFeeds feeds = session.database().getFeeds();
-    account.chargeBytes(TARGET_BYTES);
+    account.chargeBytes(MAX_PAGE_BYTES);
     account.checkAdmitted();
     return createCursor(feeds, request.parseChangesQuery())
         .thenCompose(cursor -> feeds.readChangesAsync(cursor, TARGET_BYTES))
@@ -33,7 +37,7 @@ final class ReadChangesCall extends UnaryCall<ReadChangesResponse> {
             page -> {
               ReadChangesResponse response =
                   ReadChangesResponse.newBuilder().setPage(Responses.encodeChanges(page)).build();
-              account.releaseBytes(TARGET_BYTES);
+              account.releaseBytes(MAX_PAGE_BYTES);
               account.chargeBytes(response.getSerializedSize());
               account.checkAdmitted();
               return response;

@@ -7,6 +7,9 @@ import io.intervalkv.client.Change;
 import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.ChangePage;
 import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.FeedCursor;
 import io.intervalkv.client.FeedDetails;
 import io.intervalkv.client.FeedExpiredException;
@@ -15,13 +18,17 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.client.Value;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -190,13 +197,65 @@ class ChangeFeedTest extends ScriptedClusterFixture {
     commitWrites(transaction -> keys.forEach(key -> transaction.put(key, value)));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
 
-    ChangePage page = readPage(cursor);
+    AtomicLong receivedBytes = new AtomicLong();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.message() instanceof ReplyFrame reply
+                  && reply.reply() instanceof Reply.FeedPage page) {
+                page.changes().forEach(row -> receivedBytes.addAndGet(row.getSizeBytes()));
+              }
+            });
 
-    assertThat(page.changes()).map(Change::key).containsExactlyInAnyOrderElementsOf(keys);
-    assertThat(page.isCaughtUp()).isFalse();
-    assertThat(readPage(page.nextCursor()).changes())
-        .map(Change::value)
-        .containsExactly(new Value.Bytes(value), new Value.Bytes(value));
+    for (int index = 0; index < 4; index++) {
+      ChangePage page = readPage(cursor);
+
+      assertThat(page.changes()).map(Change::key).containsExactly(keys.get(index % 2));
+      assertThat(page.changes().getFirst().value()).isEqualTo(new Value.Bytes(value));
+      assertThat(receivedBytes.getAndSet(0)).isLessThan(2L * value.length);
+      assertThat(index == 3 || !page.isCaughtUp()).isTrue();
+      cursor = page.nextCursor();
+    }
+    assertThat(readChanges(Duration.ZERO)).isEmpty();
+  }
+
+  @Test
+  void deliversTheChangesOfOtherShardsWhileOneDoesNotAnswer() {
+    commitWrites(transaction -> transaction.put(keys.getLast(), VALUE));
+    FrameRule outage =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> frame.message() instanceof RequestFrame && frame.hasShard(2));
+    Database writer = cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    for (int index = 0; index < 5; index++) {
+      Transaction transaction = writer.beginTransaction();
+      transaction.put(keys.getFirst(), VALUE);
+      cluster.waitForResult(transaction.commitAsync());
+      cluster.getScheduler().advanceTime(Duration.ofMillis(100));
+      long startNanos = cluster.getScheduler().getNowNanos();
+
+      ChangePage page = readPage(cursor);
+
+      assertThat(page.changes()).map(Change::key).containsExactly(keys.getFirst());
+      assertThat(page.isCaughtUp()).isFalse();
+      assertThat(Duration.ofNanos(cluster.getScheduler().getNowNanos() - startNanos))
+          .isLessThan(Duration.ofSeconds(2));
+      cursor = page.nextCursor();
+    }
+    assertFailure(readPageAsync(cursor), DatabaseUnavailableException.class, "shard 2");
+
+    outage.releaseFrames();
+    assertThat(readChanges(Duration.ofSeconds(1))).map(Change::key).containsExactly(keys.getLast());
+  }
+
+  @Test
+  void fillsAPageFromOneBusyShard() {
+    for (int index = 0; index < 40; index++) {
+      commitWrites(transaction -> transaction.put(keys.getFirst(), new byte[70_000]));
+    }
+
+    assertThat(readChanges(Duration.ofSeconds(1))).hasSize(40);
   }
 
   @Test

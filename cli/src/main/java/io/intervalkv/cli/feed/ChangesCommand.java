@@ -16,6 +16,8 @@ import io.intervalkv.protocol.ArgumentChecks;
 import io.intervalkv.protocol.FeedNamespaces;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -117,18 +119,32 @@ public final class ChangesCommand implements Callable<Integer> {
         printPage(page.changes(), cursor);
       }
       isFirstPage = false;
-      if (hasAdvanced || !page.isCaughtUp()) {
+      if (hasAdvanced) {
         progressNanos = System.nanoTime();
       } else if (!isFollowing
           && System.nanoTime() - progressNanos > clientOptions.getTimeout().toNanos()) {
-        throw new DatabaseUnavailableException(
-            "the watermark %d has not reached %d within --timeout; see 'intervalkv undecided'"
-                .formatted(cursor.getWatermark(), endVersion));
+        if (page.isCaughtUp() || isStalled(feeds, cursor)) {
+          throw new DatabaseUnavailableException(
+              "the watermark %d has not reached %d within --timeout; see 'intervalkv undecided'"
+                  .formatted(cursor.getWatermark(), endVersion));
+        }
+        progressNanos = System.nanoTime();
       }
       if (page.isCaughtUp()) {
         Thread.sleep(POLL_INTERVAL);
       }
     }
+  }
+
+  /** Asks only the shard that holds the watermark back, and throws if that does not answer. */
+  private static boolean isStalled(ChangeFeeds feeds, FeedCursor cursor) {
+    FeedCursor slowestPart =
+        cursor.withPositions(
+            List.of(
+                Collections.min(
+                    cursor.positions(), Comparator.comparingLong(FeedCursor.Position::watermark))));
+    ChangePage page = feeds.readChanges(slowestPart);
+    return page.isCaughtUp() && page.nextCursor().getWatermark() == slowestPart.getWatermark();
   }
 
   /** With {@code --follow}, an outage gives an empty page. */

@@ -524,8 +524,15 @@ public sealed interface Request extends Encodable {
    *
    * @param checksum that of the records before {@code sequence}, as the reader has received them
    * @param targetBytes only a page of one record exceeds it
+   * @param allowsExcess if false, the page is empty instead. Always true in format 6.
    */
-  record ReadFeed(String namespace, long feedId, long sequence, int checksum, int targetBytes)
+  record ReadFeed(
+      String namespace,
+      long feedId,
+      long sequence,
+      int checksum,
+      int targetBytes,
+      boolean allowsExcess)
       implements FeedRequest {
     @Override
     public void encode(BinaryWriter writer) {
@@ -535,6 +542,9 @@ public sealed interface Request extends Encodable {
       writer.writeLong(sequence);
       FeedChecksums.writeChecksum(checksum, writer);
       writer.writeVarLong(targetBytes);
+      if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+        writer.writeBoolean(allowsExcess);
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.util.List;
 
@@ -122,7 +123,8 @@ final class RequestDecoder {
               reader.readNonNegativeLong(),
               reader.readNonNegativeLong(),
               FeedChecksums.readChecksum(reader),
-              reader.readVarInt());
+              reader.readVarInt(),
+              reader.getFormatVersion() < FormatRange.VERSION_7 || reader.readBoolean());
       case 80 ->
           new Request.SetGrant(
               reader.readString(),

@@ -63,7 +63,12 @@ public final class FrameGenerator {
             new Request.ListFeeds(),
             new Request.OpenFeed("", generateLong()),
             new Request.ReadFeed(
-                "default", generateLong(), generateLong(), random.nextInt(), generateInt()),
+                "default",
+                generateLong(),
+                generateLong(),
+                random.nextInt(),
+                generateInt(),
+                /* allowsExcess= */ true),
             new Request.SetNodeState(
                 generateInt(), selectConstant(NodeState.values()), random.nextLong()),
             new Request.AddNode(generateMap().getNode(1), random.nextLong()),

@@ -128,6 +128,12 @@ class ShardFeedTest {
 
   private ShardHarness.Call readFeed(long sequence) {
     return shard.sendRequest(
-        new Request.ReadFeed(FeedNamespaces.ALL, start.feedId(), sequence, start.checksum(), 1000));
+        new Request.ReadFeed(
+            FeedNamespaces.ALL,
+            start.feedId(),
+            sequence,
+            start.checksum(),
+            1000,
+            /* allowsExcess= */ true));
   }
 }

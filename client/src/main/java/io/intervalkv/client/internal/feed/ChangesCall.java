@@ -2,7 +2,9 @@ package io.intervalkv.client.internal.feed;
 
 import io.intervalkv.client.Change;
 import io.intervalkv.client.ChangePage;
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.FeedCursor;
+import io.intervalkv.client.FeedCursor.Position;
 import io.intervalkv.client.FeedExpiredException;
 import io.intervalkv.client.internal.read.Values;
 import io.intervalkv.client.internal.session.Replies;
@@ -12,111 +14,187 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.ChangedRow;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page from each position of a cursor, until the pages together reach their target size.
- * The positions that it has not read come first in the next cursor. Confined to the event loop.
+ * Reads pages from the positions of a cursor, until they together reach their target size. Once one
+ * position has advanced, a shard that does not answer only keeps its position. The positions that
+ * it has not read come first in the next cursor. Confined to the event loop.
  */
 final class ChangesCall {
   private static final int MAX_PENDING_COUNT = 16;
 
-  /** Each pending page may have one large value. Those beyond this excess are read again later. */
+  /** In format 6, each pending page may have a large value. Those beyond this are read again. */
   private static final int MAX_EXCESS_BYTES = 2 * Limits.MAX_VALUE_BYTES;
+
+  private static final long OUTAGE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** After this time, a call reads no position a second time. */
+  private static final long MAX_REREAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Session session;
   private final FeedCursor cursor;
   private final int targetBytes;
   private final long deadlineNanos;
+  private final long rereadEndNanos;
   private final CompletableFuture<ChangePage> result = new CompletableFuture<>();
-  private final Deque<FeedCursor.Position> unreadPositions;
-  private final List<FeedCursor.Position> readPositions = new ArrayList<>();
   private final List<Change> changes = new ArrayList<>();
-  private int pendingCount;
+
+  // Each position is in one of these. The next cursor has them in this order.
+  private final Deque<Position> oversizedPositions = new ArrayDeque<>();
+  private final List<Position> pendingPositions = new ArrayList<>();
+  private final Deque<Position> unreadPositions;
+  private final Deque<Position> unavailablePositions = new ArrayDeque<>();
+  private final List<Position> failedPositions = new ArrayList<>();
+  private final Deque<Position> backloggedPositions = new ArrayDeque<>();
+  private final List<Position> caughtUpPositions = new ArrayList<>();
+
+  /** The only pending position whose page may exceed its share of {@link #targetBytes}. */
+  private @Nullable Position excessPosition;
+
+  private @Nullable RuntimeException timeoutFailure;
+  private EventLoop.@Nullable Timer outageTimer;
   private long receivedBytes;
-  private boolean hasBacklog;
+  private boolean isFirstRequest = true;
+  private boolean hasAdvanced;
+  private boolean isFinished;
 
   private ChangesCall(Session session, FeedCursor cursor, int targetBytes) {
     this.session = session;
     this.cursor = cursor;
     this.targetBytes = targetBytes;
     this.deadlineNanos = session.computeDeadlineNanos();
+    this.rereadEndNanos = session.getNowNanos() + MAX_REREAD_NANOS;
     this.unreadPositions = new ArrayDeque<>(cursor.positions());
   }
 
   static CompletableFuture<ChangePage> readChanges(
       Session session, FeedCursor cursor, int targetBytes) {
     ChangesCall call = new ChangesCall(session, cursor, targetBytes);
-    session.submitOperation(call.result, call::continueCall);
+    session.submitOperation(call.result, call::startCall);
     return call.result;
   }
 
-  private void continueCall() {
-    while (!result.isDone()
-        && pendingCount < MAX_PENDING_COUNT
-        && !unreadPositions.isEmpty()
-        && receivedBytes < targetBytes) {
-      requestPage(unreadPositions.removeFirst());
+  private void startCall() {
+    for (Position position : cursor.positions()) {
+      if (!findShard(position).range().equals(position.hashRange())) {
+        failCall(
+            new IllegalArgumentException(
+                "the cursor's " + position.hashRange() + " is not the range of a shard"));
+      }
     }
-    if (pendingCount == 0 && !result.isDone()) {
-      readPositions.addAll(0, unreadPositions);
-      ChangePage page =
-          new ChangePage(
-              Collections.unmodifiableList(changes),
-              cursor.withPositions(readPositions),
-              !hasBacklog && unreadPositions.isEmpty());
-      // Each later read, in any session, is then at least as new as the changes.
-      session.versions.acknowledgeVersion(
-          changes.stream().mapToLong(Change::version).max().orElse(0),
-          deadlineNanos,
-          () -> result.complete(page),
-          result::completeExceptionally);
+    checkOutages();
+  }
+
+  private void checkOutages() {
+    continueCall();
+    if (!isFinished && !session.isClosed()) {
+      outageTimer = session.schedule(OUTAGE_CHECK_NANOS, this::checkOutages);
     }
   }
 
-  private void requestPage(FeedCursor.Position position) {
-    ShardInfo shard =
-        session.getRouter().getClusterMap().findShard((int) position.hashRange().start());
-    if (!shard.range().equals(position.hashRange())) {
-      result.completeExceptionally(
-          new IllegalArgumentException(
-              "the cursor's " + position.hashRange() + " is not the range of a shard"));
-      return;
+  private void continueCall() {
+    boolean hasRequested = true;
+    while (hasRequested) {
+      hasRequested =
+          !isFinished
+              && receivedBytes < targetBytes
+              && countAwaitedPages() < MAX_PENDING_COUNT
+              && tryTakePosition();
     }
-    pendingCount++;
+    if (!isFinished && (hasAdvanced ? countAwaitedPages() == 0 : pendingPositions.isEmpty())) {
+      finishCall();
+    }
+  }
+
+  /** The transfer of a large value can look like an outage. */
+  private long countAwaitedPages() {
+    return pendingPositions.stream()
+        .filter(position -> position.equals(excessPosition) || !isUnavailable(position))
+        .count();
+  }
+
+  /** Requests or postpones one position. Returns false if none is due. */
+  private boolean tryTakePosition() {
+    if (!oversizedPositions.isEmpty() && excessPosition == null) {
+      requestPage(oversizedPositions.removeFirst(), /* allowsExcess= */ true);
+    } else if (!backloggedPositions.isEmpty() && session.getNowNanos() - rereadEndNanos < 0) {
+      requestPage(backloggedPositions.removeFirst(), /* allowsExcess= */ false);
+    } else if (!unreadPositions.isEmpty()) {
+      Position position = unreadPositions.removeFirst();
+      if (isUnavailable(position)) {
+        unavailablePositions.add(position);
+      } else {
+        // So each large value gets its turn, although other shards fill every page.
+        requestPage(position, isFirstRequest && !session.hasOutage(findShard(position).shardId()));
+      }
+    } else if (!unavailablePositions.isEmpty() && !hasAdvanced && countAwaitedPages() == 0) {
+      requestPage(unavailablePositions.removeFirst(), /* allowsExcess= */ false);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void requestPage(Position position, boolean allowsExcess) {
+    isFirstRequest = false;
+    pendingPositions.add(position);
+    excessPosition = allowsExcess ? position : excessPosition;
     Replies.requestReply(
         session,
         "the read of changes",
-        shard.shardId(),
+        findShard(position).shardId(),
         new Request.ReadFeed(
             cursor.namespace(),
             position.feedId(),
             position.sequence(),
             position.checksum(),
-            targetBytes / Math.min(MAX_PENDING_COUNT, cursor.positions().size())),
+            targetBytes / Math.min(MAX_PENDING_COUNT, cursor.positions().size()),
+            allowsExcess),
         deadlineNanos,
         Reply.FeedPage.class,
-        page -> {
-          if (receivedBytes - targetBytes < MAX_EXCESS_BYTES) {
-            addPage(position, page);
-          } else {
-            unreadPositions.addFirst(position);
-          }
-          pendingCount--;
-          continueCall();
-        },
-        result::completeExceptionally);
+        page -> endRequest(position, () -> addPage(position, page)),
+        failure -> endRequest(position, () -> addFailure(position, failure)));
   }
 
-  private void addPage(FeedCursor.Position position, Reply.FeedPage page) {
+  private void endRequest(Position position, Runnable handler) {
+    if (!isFinished) {
+      pendingPositions.remove(position);
+      excessPosition = position.equals(excessPosition) ? null : excessPosition;
+      handler.run();
+      continueCall();
+    }
+  }
+
+  private void addFailure(Position position, RuntimeException failure) {
+    if (failure instanceof DatabaseUnavailableException) {
+      failedPositions.add(position);
+      timeoutFailure = failure;
+    } else {
+      failCall(failure);
+    }
+  }
+
+  private void addPage(Position position, Reply.FeedPage page) {
+    if (receivedBytes - targetBytes >= MAX_EXCESS_BYTES
+        || (page.nextSequence() == position.sequence() && !page.isAtEnd())) {
+      oversizedPositions.add(position);
+      return;
+    }
     for (ChangedRow row : page.changes()) {
       if (row.version() <= position.watermark()) {
-        result.completeExceptionally(
+        failCall(
             new FeedExpiredException(
                 "the feed has a change at version %d, below the cursor's watermark %d: the shard"
                         .formatted(row.version(), position.watermark())
@@ -133,13 +211,64 @@ final class ChangesCall {
                 Values.decodeExpiry(row.value())));
       }
     }
-    readPositions.add(
-        new FeedCursor.Position(
+    hasAdvanced |= page.nextSequence() > position.sequence();
+    Collection<Position> positions = page.isAtEnd() ? caughtUpPositions : backloggedPositions;
+    positions.add(
+        new Position(
             position.hashRange(),
             position.feedId(),
             page.nextSequence(),
             page.nextChecksum(),
             Math.max(position.watermark(), page.watermark())));
-    hasBacklog |= !page.isAtEnd();
+  }
+
+  private void finishCall() {
+    if (timeoutFailure != null && !hasAdvanced) {
+      failCall(timeoutFailure);
+      return;
+    }
+    stopReading();
+    List<Position> positions =
+        Stream.of(
+                oversizedPositions,
+                pendingPositions,
+                unreadPositions,
+                unavailablePositions,
+                failedPositions,
+                backloggedPositions,
+                caughtUpPositions)
+            .flatMap(Collection::stream)
+            .collect(Collectors.toList());
+    ChangePage page =
+        new ChangePage(
+            Collections.unmodifiableList(changes),
+            cursor.withPositions(positions),
+            caughtUpPositions.size() == positions.size());
+    // Each later read, in any session, is then at least as new as the changes.
+    session.versions.acknowledgeVersion(
+        changes.stream().mapToLong(Change::version).max().orElse(0),
+        deadlineNanos,
+        () -> result.complete(page),
+        result::completeExceptionally);
+  }
+
+  private void failCall(RuntimeException failure) {
+    stopReading();
+    result.completeExceptionally(failure);
+  }
+
+  private void stopReading() {
+    isFinished = true;
+    if (outageTimer != null) {
+      outageTimer.cancel();
+    }
+  }
+
+  private boolean isUnavailable(Position position) {
+    return session.getRouter().isShardUnavailable(findShard(position).shardId());
+  }
+
+  private ShardInfo findShard(Position position) {
+    return session.getRouter().getClusterMap().findShard((int) position.hashRange().start());
   }
 }

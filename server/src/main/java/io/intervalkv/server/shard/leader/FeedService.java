@@ -280,7 +280,7 @@ final class FeedService {
       return;
     }
     int maxBytes =
-        queries.size() == 1
+        queries.size() == 1 && request.allowsExcess()
             ? FeedRecord.MAX_BYTES
             : Math.min(request.targetBytes(), MAX_PAGE_BYTES);
     store.readRows(
@@ -292,7 +292,7 @@ final class FeedService {
           if (firstRow.isAbsent()) {
             // The retention has passed the record since the position was checked.
             sendReadReply(createExpired(request, "it has dropped the next record"), responder);
-          } else if (firstRow.value() == null) {
+          } else if (firstRow.value() == null && request.allowsExcess()) {
             responder.reserveValueBytes(
                 firstRow.valueLength(), () -> readRecords(request, feed, 1, responder));
           } else {
