@@ -2,6 +2,7 @@ package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -105,6 +107,28 @@ public final class Backup {
     return completeBackup(TAKEOVER_DELAY);
   }
 
+  /** Like {@link #completeBackup()}, but outlasts any outage of the store or of a shard. */
+  TransferResult completeBackupWithRetries() throws InterruptedException {
+    while (true) {
+      try {
+        return completeBackup();
+      } catch (IOException | TransferException exception) {
+        if (exception instanceof TransferException failure
+            && !(failure.getCause() instanceof IOException
+                || failure.getCause() instanceof DatabaseUnavailableException)) {
+          throw failure;
+        }
+        settings
+            .log()
+            .accept(
+                "continuing the snapshot after: "
+                    + Objects.requireNonNullElse(exception.getCause(), exception));
+        Thread.sleep(Retries.DELAY);
+        renewal.renewPinIfDue();
+      }
+    }
+  }
+
   private TransferResult completeBackup(Duration takeoverDelay)
       throws IOException, InterruptedException {
     Manifest manifest;
@@ -154,8 +178,7 @@ public final class Backup {
    */
   void discardIfAbandoned(Exception failure) {
     try {
-      if (BackupOutcome.isAbandoned(store, plan)) {
-        BackupAbandonment.deleteOwnSegments(store, plan);
+      if (BackupAbandonment.tryDeleteLateSegments(store, plan)) {
         throw createAbandonedFailure();
       }
     } catch (IOException | MalformedDataException exception) {
@@ -327,8 +350,8 @@ public final class Backup {
   }
 
   private void runPeriodicTask() throws IOException {
-    checkNotAbandoned();
     renewal.renewPinIfDue();
+    checkNotAbandoned();
   }
 
   private boolean adoptSegments() throws IOException {

@@ -54,11 +54,16 @@ final class BackupAbandonment {
   }
 
   /**
-   * Deletes the segments that a process of an abandoned backup has stored after the abandonment. It
-   * keeps those of a later backup in the same location.
+   * Returns whether the backup of {@code plan} is abandoned. If so, deletes the segments that its
+   * processes have stored since, but not those of a later backup in the same location.
    */
-  static void deleteOwnSegments(ObjectStore store, BackupPlan plan) throws IOException {
-    for (Map.Entry<String, Long> object : store.listObjects().entrySet()) {
+  static boolean tryDeleteLateSegments(ObjectStore store, BackupPlan plan) throws IOException {
+    // The empty mount point of an absent volume looks abandoned too, but has no segment to list.
+    Map<String, Long> sizesByName = store.listObjects();
+    if (!BackupOutcome.isAbandoned(store, plan)) {
+      return false;
+    }
+    for (Map.Entry<String, Long> object : sizesByName.entrySet()) {
       String name = object.getKey();
       long readNanos = System.nanoTime();
       try {
@@ -77,6 +82,7 @@ final class BackupAbandonment {
         }
       }
     }
+    return true;
   }
 
   /** No process can complete a backup whose plan is damaged. */

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -85,8 +86,9 @@ final class ChangeLog {
               checksum));
     }
 
-    /** See {@link ObjectStore#createObject}. */
+    /** See {@link ObjectStore#createObject}. It leaves no gap before this segment. */
     boolean storeSegment() throws IOException {
+      checkPredecessor(segmentIndex);
       return store.createObject(formatName(segmentIndex), content.toByteArray());
     }
   }
@@ -112,6 +114,35 @@ final class ChangeLog {
         .mapToLong(digits -> Long.parseLong(digits) + 1)
         .max()
         .orElse(0);
+  }
+
+  /** Like {@link #countSegments}, but throws if no time after some segment can be restored. */
+  long countConsecutiveSegments() throws IOException {
+    long segmentCount = countSegments();
+    // A listing beside another writer can miss a segment that precedes one which it has.
+    Set<String> names = store.listObjects().keySet();
+    for (long index = 0; index < segmentCount; index++) {
+      if (!names.contains(formatName(index))) {
+        throw new TransferException(
+            "the backup cannot continue: %s is missing. It keeps the times before that segment; start another one in an empty location"
+                .formatted(store.describeObject(formatName(index))));
+      }
+    }
+    return segmentCount;
+  }
+
+  /**
+   * Throws an {@link IOException} while the store lacks its backup, as with an unmounted volume,
+   * and a {@link TransferException} if it lacks the segment that precedes {@code segmentIndex}.
+   */
+  private void checkPredecessor(long segmentIndex) throws IOException {
+    if (store.findSize(BackupPlan.OBJECT_NAME).isEmpty()
+        && store.findSize(Manifest.OBJECT_NAME).isEmpty()) {
+      throw new IOException(store.getLocation() + " no longer holds the backup");
+    }
+    if (segmentIndex > 0) {
+      var _ = readCursor(segmentIndex - 1);
+    }
   }
 
   /** Returns the first index from {@code segmentIndex} on that has no segment. */

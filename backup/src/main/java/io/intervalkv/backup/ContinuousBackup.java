@@ -97,7 +97,7 @@ public final class ContinuousBackup {
           token,
           backup == null
               ? CompletableFuture.completedFuture(token)
-              : pool.submitCall(backup::completeBackup),
+              : pool.submitCall(backup::completeBackupWithRetries),
           pool);
     } catch (FeedExpiredException | FeedNotFoundException exception) {
       throw new TransferException(
@@ -159,7 +159,7 @@ public final class ContinuousBackup {
   private void copyChanges(SnapshotToken token, Future<?> snapshotCopy, WorkerPool pool)
       throws IOException, InterruptedException {
     ChangeLog log = new ChangeLog(store, token);
-    long segmentIndex = log.countSegments();
+    long segmentIndex = log.countConsecutiveSegments();
     FeedCursor cursor =
         segmentIndex > 0
             ? log.readCursor(segmentIndex - 1)
@@ -181,13 +181,17 @@ public final class ContinuousBackup {
         if (!previousCursor.equals(cursor)) {
           // Another process has stored the previous segment. This one adopts its last segment,
           // because it would never catch up by adopting one per interval.
-          segmentIndex = log.findEnd(segmentIndex);
-          cursor = log.readCursor(segmentIndex - 1);
+          long startIndex = segmentIndex;
+          long endIndex = callStore(() -> log.findEnd(startIndex), snapshotCopy);
+          segmentIndex = endIndex;
+          cursor = callStore(() -> log.readCursor(endIndex - 1), snapshotCopy);
           watermark = cursor.getWatermark();
           storedCursor = CompletableFuture.completedFuture(cursor);
         } else if (!Set.copyOf(nextCursor.positions()).equals(Set.copyOf(cursor.positions()))) {
           segment.addTrailer(nextCursor);
-          storedCursor = pool.submitCall(() -> storeSegment(log, segment, nextCursor));
+          storedCursor =
+              pool.submitCall(
+                  () -> callStore(() -> storeSegment(log, segment, nextCursor), snapshotCopy));
           progress.addWork(segment.getChangeCount(), segment.getSizeBytes());
           segmentIndex++;
           cursor = nextCursor;
@@ -233,17 +237,29 @@ public final class ContinuousBackup {
 
   /** Returns the cursor of the stored segment, which may be that of another process. */
   private FeedCursor storeSegment(
-      ChangeLog log, ChangeLog.SegmentWriter segment, FeedCursor nextCursor)
-      throws InterruptedException {
+      ChangeLog log, ChangeLog.SegmentWriter segment, FeedCursor nextCursor) throws IOException {
+    FeedCursor cursor =
+        segment.storeSegment() ? nextCursor : log.readCursor(segment.getSegmentIndex());
+    watermark = cursor.getWatermark();
+    return cursor;
+  }
+
+  private interface StoreCall<T> {
+    T callStore() throws IOException;
+  }
+
+  /** Repeats {@code call} during an outage of the store, unless {@code snapshotCopy} has failed. */
+  private <T> T callStore(StoreCall<T> call, Future<?> snapshotCopy)
+      throws IOException, InterruptedException {
     while (true) {
       try {
-        FeedCursor cursor =
-            segment.storeSegment() ? nextCursor : log.readCursor(segment.getSegmentIndex());
-        watermark = cursor.getWatermark();
-        return cursor;
+        return call.callStore();
       } catch (IOException exception) {
-        settings.log().accept("repeating a write: " + exception);
-        Thread.sleep(Retries.DELAY);
+        settings.log().accept("repeating a request: " + exception);
+      }
+      Thread.sleep(Retries.DELAY);
+      if (snapshotCopy.isDone()) {
+        var _ = WorkerPool.awaitResult(snapshotCopy);
       }
     }
   }

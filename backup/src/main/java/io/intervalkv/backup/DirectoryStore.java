@@ -21,6 +21,9 @@ public final class DirectoryStore implements ObjectStore {
   private final Path directory;
   private final Path workDirectory;
 
+  /** If the directory is absent afterwards, its volume is not mounted, and it is not created. */
+  private volatile boolean hasExisted;
+
   public DirectoryStore(Path directory) {
     this.directory = directory;
     this.workDirectory = directory.resolve(WORK_PREFIX);
@@ -55,8 +58,10 @@ public final class DirectoryStore implements ObjectStore {
         String name = prefix + entry.getFileName();
         findSize(name).ifPresent(size -> sizesByName.put(name, size));
       }
+      hasExisted = true;
     } catch (NoSuchFileException _) {
       // The first object creates the directory.
+      checkDirectory();
     } catch (NotDirectoryException exception) {
       throw new TransferException(parent + " is not a directory", exception);
     }
@@ -65,9 +70,18 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public OptionalLong findSize(String name) throws IOException {
     try {
-      return OptionalLong.of(Files.size(directory.resolve(name)));
+      long sizeBytes = Files.size(directory.resolve(name));
+      hasExisted = true;
+      return OptionalLong.of(sizeBytes);
     } catch (NoSuchFileException _) {
+      checkDirectory();
       return OptionalLong.empty();
+    }
+  }
+
+  private void checkDirectory() throws IOException {
+    if (hasExisted && !Files.isDirectory(directory)) {
+      throw new IOException(directory + " no longer exists; its volume may not be mounted");
     }
   }
 
@@ -84,10 +98,12 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public boolean createObject(String name, byte[] content, int length) throws IOException {
     if (!Files.isDirectory(workDirectory)) {
+      checkDirectory();
       DurableFiles.createDirectories(workDirectory);
       // If that fails, the modes of the files still protect them.
       var _ = PrivateFiles.restrictDirectory(directory);
     }
+    hasExisted = true;
     Path temporaryFile = workDirectory.resolve("temporary-" + UUID.randomUUID());
     Path file = directory.resolve(name);
     try {

@@ -12,11 +12,15 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,10 +124,110 @@ class ContinuousBackupTest extends ClusterFixture {
     assertThat(database.getAdministration().getClusterStatus().pins()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesNoGapAfterItsVolumeWasUnmounted(boolean isMountPoint) throws Exception {
+    Path volume = Files.createDirectory(directory.resolve("volume"));
+    Path emptyDirectory = Files.createDirectory(directory.resolve("empty"));
+    Path mountPoint = Files.createSymbolicLink(directory.resolve("mount"), volume);
+    ObjectStore store = new DirectoryStore(isMountPoint ? mountPoint : mountPoint.resolve("week"));
+    Semaphore failures = new Semaphore(0);
+    // The volume changes between two segments, so that no write spans both directories.
+    AtomicBoolean isUnmountDue = new AtomicBoolean();
+    ObjectStore observedStore =
+        createProxy(
+            ObjectStore.class,
+            (method, arguments) -> {
+              Object result = method.invoke(store, arguments);
+              if (method.getName().equals("createObject") && isUnmountDue.getAndSet(false)) {
+                replaceLink(mountPoint, emptyDirectory);
+              }
+              return result;
+            });
+    TransferSettings settings =
+        new TransferSettings(
+            4,
+            1e9,
+            1e9,
+            false,
+            TIMEOUT,
+            line -> failures.release(line.contains("no longer") ? 1 : 0));
+    try (WorkerPool pool = new WorkerPool(1)) {
+      BackupRun run = startBackup(pool, observedStore, settings);
+      waitUntilStored(run, Instant.EPOCH);
+      isUnmountDue.set(true);
+      assertThat(failures.tryAcquire(2, TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      writeCounters(database, Map.of(LATE, 1L));
+      replaceLink(mountPoint, volume);
+      waitUntilStored(run, getSessionTime());
+    }
+
+    assertThat(emptyDirectory).isEmptyDirectory();
+    assertThat(BackupReader.verifyBackup(new BackupSource(store), STARTING).rowCount()).isOne();
+  }
+
+  @Test
+  void refusesToContinueBehindAMissingSegment() throws Exception {
+    ObjectStore store = new MemoryStore();
+    try (WorkerPool pool = new WorkerPool(1)) {
+      BackupRun run = startBackup(pool, store);
+      while (store.findSize("changes-0000000000002.bin").isEmpty()) {
+        writeCounters(database, Map.of(CHANGED, 1L));
+        waitUntilStored(run, getSessionTime());
+      }
+    }
+    store.deleteObject("changes-0000000000001.bin");
+
+    try (WorkerPool pool = new WorkerPool(1)) {
+      assertThat(startBackup(pool, store).result())
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("changes-0000000000001.bin is missing");
+    }
+  }
+
+  @Test
+  void completesItsSnapshotAfterAnOutageOfTheStore() throws Exception {
+    writeCounters(database, Map.of(KEPT, 1L));
+    ObjectStore store = new MemoryStore();
+    AtomicInteger writeCount = new AtomicInteger();
+    ObjectStore failingStore =
+        createProxy(
+            ObjectStore.class,
+            (method, arguments) -> {
+              if (method.getName().equals("createObject")
+                  && Manifest.isSegmentName((String) arguments[0])
+                  && writeCount.incrementAndGet() <= 5) {
+                throw new InvocationTargetException(new IOException("unavailable"));
+              }
+              return method.invoke(store, arguments);
+            });
+
+    try (WorkerPool pool = new WorkerPool(1)) {
+      waitUntilStored(startBackup(pool, failingStore), Instant.EPOCH);
+    }
+
+    assertThat(BackupReader.verifyBackup(new BackupSource(store), STARTING).rowCount()).isOne();
+  }
+
+  private static void replaceLink(Path link, Path target) {
+    assertThatCode(
+            () ->
+                Files.move(
+                    Files.createSymbolicLink(link.resolveSibling("next"), target),
+                    link,
+                    StandardCopyOption.ATOMIC_MOVE))
+        .doesNotThrowAnyException();
+  }
+
   private record BackupRun(ContinuousBackup backup, Future<?> result) {}
 
   private BackupRun startBackup(WorkerPool pool, ObjectStore store) {
-    ContinuousBackup backup = new ContinuousBackup(database, store, STARTING);
+    return startBackup(pool, store, STARTING);
+  }
+
+  private BackupRun startBackup(WorkerPool pool, ObjectStore store, TransferSettings settings) {
+    ContinuousBackup backup = new ContinuousBackup(database, store, settings);
     return new BackupRun(
         backup,
         pool.submitCall(
