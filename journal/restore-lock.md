@@ -62,3 +62,16 @@ the same defect: they were closed, opened again and then synced. The log, `Atomi
 - `status` called a locked cluster healthy. It now exits with 4. `/ready` is unchanged, because the restore itself may connect through a load balancer.
 - A restore stays with the role `client`. `RestoreRun` locks only after an emptiness check, and deletes only from `WRITING`, which needs a second one under the lock. A program that
   sends its own records could lock a live cluster, but that role can also delete every row. Releasing another session's pin makes its backup fail, and never wrong.
+
+## The gap after `init`
+
+An application that reconnects by itself [reached the new cluster first](bugs/restore-served-empty-cluster.md). The options were compared by reasoning.
+
+| Option | Result |
+|---|---|
+| The runbook stops all applications | One forgotten process books twice |
+| `init` takes the lock as its last step | The shards serve before that, and a killed `init` leaves them open |
+| **A constant flag in the map, from the founding map on** | Chosen. The objection to a flag above does not apply, because every map has it. A shard without a record then counts as locked |
+
+The initial lock is the phase `CHECKING` without a backup. `--abandon` returns such a cluster to it, and never unlocks it: a repeated command would otherwise reopen the gap. `init` sends the flag only if it is set,
+so a node of format 6 refuses the request.

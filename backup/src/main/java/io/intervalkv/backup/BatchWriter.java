@@ -75,11 +75,25 @@ final class BatchWriter {
    */
   void writeBatch(Batch batch, List<Key> prefetchedKeys, Consumer<Transaction> rowWriter)
       throws InterruptedException {
+    writeBatch(batch, prefetchedKeys, rowWriter, /* maxPosition= */ batch.end());
+  }
+
+  /**
+   * Like {@link #writeBatch}, but another process may be any number of the same batches ahead. So
+   * is a machine that still runs after a restore was resumed with another machine count.
+   */
+  void writeSharedBatch(Batch batch, Consumer<Transaction> rowWriter) throws InterruptedException {
+    writeBatch(batch, List.of(), rowWriter, /* maxPosition= */ Long.MAX_VALUE);
+  }
+
+  private void writeBatch(
+      Batch batch, List<Key> prefetchedKeys, Consumer<Transaction> rowWriter, long maxPosition)
+      throws InterruptedException {
     long writtenBytes = Row.sumSizeBytes(batch.rows());
     throttle.waitForBatch(batch.rows().size(), writtenBytes);
     ReadMeter meter = new ReadMeter(batch);
     try {
-      commitBatch(batch, prefetchedKeys, rowWriter, meter);
+      commitBatch(batch, prefetchedKeys, rowWriter, maxPosition, meter);
     } finally {
       // The next batch waits for the bytes by which the existing values were larger.
       throttle.reserveBatch(0, Math.max(0, meter.getByteCount() - writtenBytes), System.nanoTime());
@@ -87,7 +101,11 @@ final class BatchWriter {
   }
 
   private void commitBatch(
-      Batch batch, List<Key> prefetchedKeys, Consumer<Transaction> rowWriter, ReadMeter meter)
+      Batch batch,
+      List<Key> prefetchedKeys,
+      Consumer<Transaction> rowWriter,
+      long maxPosition,
+      ReadMeter meter)
       throws InterruptedException {
     Key positionKey = createPositionKey(batch.sequenceIndex());
     meter.runTransaction(
@@ -101,7 +119,7 @@ final class BatchWriter {
           if (position == batch.start()) {
             rowWriter.accept(transaction);
             transaction.restoreRow(positionKey, new Value.Counter(batch.end()));
-          } else if (position != batch.end()) {
+          } else if (position < batch.end() || position > maxPosition) {
             // At end, an earlier attempt with an unknown outcome has committed.
             throw TransferException.createTakeover();
           }

@@ -17,6 +17,9 @@ import java.util.Optional;
  * the session {@code database}, which must have no other user.
  */
 public final class Restore {
+  private static final String AWAITING_ADVICE =
+      "the cluster was formed with init --for-restore, and stays locked until a restore completes";
+
   private Restore() {}
 
   /** Verifies the whole backup, and then writes it. Several machines divide both steps. */
@@ -34,8 +37,8 @@ public final class Restore {
         RestoreRun run = ToolAccess.getAccess(database).createRestoreRun()) {
       if (settings.machine().isCoordinator()) {
         coordinateRestore(database, run, reader, source.store().getLocation(), settings);
-      } else {
-        new RestoreShare(database, reader, settings).joinRestore(run);
+      } else if (!new RestoreShare(database, reader, settings).joinRestore(run)) {
+        checkEarlierRestore(database, reader, settings);
       }
       return reader.createResult();
     } catch (TransferException exception) {
@@ -52,14 +55,9 @@ public final class Restore {
       throws IOException, InterruptedException {
     String backupId = reader.computeBackupId();
     boolean isResumeAllowed = settings.isResumeAllowed();
-    boolean isOnlyMachine = settings.machine().machineCount() == 1;
-    // Also before the verification, which can take long.
     Retries.awaitWithRetries(settings, () -> run.checkCluster(backupId, isResumeAllowed));
-    // Several machines need the lock first, because they report their verification in the cluster.
+    // The lock precedes the verification, during which the cluster would answer as an empty one.
     RestoreShare share = new RestoreShare(database, reader, settings);
-    if (isOnlyMachine) {
-      share.verifyFiles();
-    }
     try {
       RestoreRecord record =
           Retries.awaitWithRetries(
@@ -73,11 +71,7 @@ public final class Restore {
       }
       writer.deleteProgress();
       if (wasComplete) {
-        if (!isOnlyMachine) {
-          reader.verifyFiles(MachineShare.SINGLE);
-        }
-        requireRestoredRows(new RowComparison(database, settings), reader);
-        settings.log().accept("the restore was already complete, so nothing was written");
+        checkEarlierRestore(database, reader, settings);
       }
       deleteJobRow(database, settings);
     } catch (IOException | DatabaseException exception) {
@@ -85,18 +79,33 @@ public final class Restore {
     }
   }
 
-  /** Deletes the rows of the cluster's incomplete restore, and unlocks the cluster. */
+  private static void checkEarlierRestore(
+      Database database, BackupReader reader, TransferSettings settings)
+      throws IOException, InterruptedException {
+    reader.verifyFiles(MachineShare.SINGLE);
+    requireRestoredRows(new RowComparison(database, settings), reader);
+    settings.log().accept("the restore was already complete, so nothing was written");
+  }
+
+  /** Deletes the rows of the cluster's incomplete restore; see {@link RestoreRun#unlockCluster}. */
   public static void abandonRestore(Database database, TransferSettings settings)
       throws IOException, InterruptedException {
     try (RestoreRun run = ToolAccess.getAccess(database).createRestoreRun()) {
       RestoreRecord record = Retries.awaitWithRetries(settings, run::beginDeleting);
+      if (record.isAwaitingBackup()) {
+        throw new TransferException(
+            "the cluster has no incomplete restore, and no row was deleted; " + AWAITING_ADVICE);
+      }
       if (record.phase() == Phase.DELETING) {
         RowDeletion.deleteAllRows(database, run, settings);
-        Retries.awaitWithRetries(settings, run::unlockCluster);
       }
       createWriter(database, settings, record).deleteProgress();
       boolean hadJobRow = deleteJobRow(database, settings);
-      if (!hadJobRow && (record.phase() == Phase.COMPLETE || record.sequenceNumber() == 0)) {
+      if (record.phase() == Phase.DELETING) {
+        if (Retries.awaitWithRetries(settings, run::unlockCluster).isAwaitingBackup()) {
+          settings.log().accept(AWAITING_ADVICE);
+        }
+      } else if (!hadJobRow && (record.phase() == Phase.COMPLETE || record.sequenceNumber() == 0)) {
         throw new TransferException(
             "the cluster has no incomplete restore, and no row was deleted");
       }

@@ -31,9 +31,14 @@ final class RestoreShare {
     this.fileCount = reader.getFileCount();
   }
 
-  void verifyFiles() throws IOException, InterruptedException {
+  private void verifyFiles() throws IOException, InterruptedException {
     if (!isVerified) {
-      reader.verifyFiles(settings.machine());
+      try {
+        reader.verifyFiles(settings.machine());
+      } catch (TransferException exception) {
+        throw TransferException.createUnfinishedRefusal(
+            exception.getMessage() + "; the restore keeps the cluster locked");
+      }
       isVerified = true;
     }
   }
@@ -57,14 +62,19 @@ final class RestoreShare {
         writer, "rows", (index, position) -> position.orElse(0) == reader.getEndOffset(index));
   }
 
-  /** Writes the files of a machine that is not the coordinator, and waits for the completion. */
-  void joinRestore(RestoreRun run) throws IOException, InterruptedException {
+  /**
+   * Writes the files of a machine that is not the coordinator, and waits for the completion.
+   *
+   * @return false if a restore of the backup, possibly an earlier one, was complete already
+   */
+  boolean joinRestore(RestoreRun run) throws IOException, InterruptedException {
     try {
       RestoreRecord first =
           Retries.waitForCoordinator(
-              settings,
-              "this restore",
-              () -> Optional.of(joinOwner(run)).filter(record -> record.phase() == Phase.WRITING));
+              settings, "this restore", () -> Optional.of(joinOwner(run)).filter(this::isStarted));
+      if (first.phase() == Phase.COMPLETE) {
+        return false;
+      }
       BatchWriter writer = Restore.createWriter(database, settings, first);
       RestoreRecord record = first;
       for (boolean isWritten = false;
@@ -76,9 +86,19 @@ final class RestoreShare {
       if (record.phase() != Phase.COMPLETE || record.jobId() != first.jobId()) {
         throw TransferException.createTakeover();
       }
+      return true;
     } catch (IOException | DatabaseException exception) {
       throw TransferException.createInterruption("restore", exception);
     }
+  }
+
+  /** A new restore cannot complete before a machine that has a file has joined it. */
+  private boolean isStarted(RestoreRecord record) {
+    return record.phase() == Phase.WRITING
+        || (record.phase() == Phase.COMPLETE
+            && record.backupId().equals(reader.computeBackupId())
+            && (settings.isResumeAllowed()
+                || IntStream.range(0, fileCount).noneMatch(settings.machine()::includesFile)));
   }
 
   private RestoreRecord joinOwner(RestoreRun run) throws InterruptedException {
@@ -124,9 +144,8 @@ final class RestoreShare {
 
   static void writeBlock(BatchWriter writer, int fileIndex, BlockFormat.Block block)
       throws InterruptedException {
-    writer.writeBatch(
+    writer.writeSharedBatch(
         new Batch(fileIndex, block.offset(), block.endOffset(), block.rows()),
-        List.of(),
         transaction -> block.rows().forEach(row -> row.writeRow(transaction)));
   }
 }

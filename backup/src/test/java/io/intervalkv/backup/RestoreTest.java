@@ -15,6 +15,7 @@ import io.intervalkv.client.SnapshotTooOldException;
 import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.client.UnsettledRequestException;
 import io.intervalkv.client.Value;
+import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
@@ -77,6 +78,103 @@ class RestoreTest extends ClusterFixture {
     assertThat(readCounters()).isEqualTo(ROWS);
     assertThat(readVersions(database)).containsAllEntriesOf(firstVersions);
     assertNoProgressRows();
+  }
+
+  @Test
+  void refusesApplicationsWhileItVerifiesTheBackup() throws Exception {
+    ObjectStore store = new DirectoryStore(backup);
+    AtomicInteger readCount = new AtomicInteger();
+    ObjectStore observedStore =
+        createProxy(
+            ObjectStore.class,
+            (method, arguments) -> {
+              if (method.getName().equals("readRange")
+                  && Manifest.isSegmentName((String) arguments[0])) {
+                readCount.incrementAndGet();
+                assertThatThrownBy(() -> database.beginTransaction().get(Key.of("row1")))
+                    .isInstanceOf(RestoreInProgressException.class);
+              }
+              return method.invoke(store, arguments);
+            });
+
+    try (Database session = cluster.connect()) {
+      Restore.restoreBackup(session, observedStore, STARTING);
+    }
+
+    assertThat(readCount).hasPositiveValue();
+    assertThat(readCounters()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void writesNoRowOfADamagedBackupAndKeepsTheLock() throws Exception {
+    ObjectStore store = new DirectoryStore(backup);
+    ObjectStore damagedStore = new MemoryStore();
+    for (String name : store.listObjects().keySet()) {
+      byte[] content = store.readRange(name, 0, BlockFormat.MAX_BLOCK_BYTES);
+      content[content.length - 10] ^= name.equals("rows-00001.bin") ? (byte) 1 : (byte) 0;
+      damagedStore.createObject(name, content);
+    }
+
+    try (Database session = cluster.connect()) {
+      assertThatThrownBy(() -> Restore.restoreBackup(session, damagedStore, STARTING))
+          .hasMessageContainingAll("rows-00001.bin is damaged", "keeps the cluster locked");
+      String backupId = Manifest.readManifest(store).computeBackupId();
+      assertThat(ToolAccess.getAccess(session).createRestoreRun().joinWriting(backupId).join())
+          .matches(RestoreRecord::isLocked);
+      assertThat(readVersions(session)).isEmpty();
+    }
+  }
+
+  @Test
+  void reportsAnEarlierCompletionOnEachMachineAfterAComparison() throws Exception {
+    restoreBackup(backup, STARTING);
+    TransferSettings secondMachine = RESUMING.withMachine(new MachineShare(2, 1));
+
+    assertThat(restoreBackup(backup, secondMachine).rowCount()).isEqualTo(ROWS.size());
+    assertThat(restoreBackup(backup, STARTING.withMachine(new MachineShare(3, 2))).rowCount())
+        .as("a machine without a file")
+        .isEqualTo(ROWS.size());
+    deleteRow(Key.of("row1"));
+    assertThatThrownBy(() -> restoreBackup(backup, secondMachine))
+        .hasMessageContaining("is absent");
+  }
+
+  @Test
+  void completesAlthoughAMachineOfAnotherCountHasWrittenAllBlocksOfAFile() throws Exception {
+    ObjectStore store = new DirectoryStore(backup);
+    TransferSettings serial = new TransferSettings(1, 1e9, 1e9, true, TIMEOUT, _ -> {});
+    AtomicInteger transactionCount = new AtomicInteger();
+    try (Database session = cluster.connect();
+        Database otherSession = cluster.connect();
+        BackupReader reader = new BackupReader(new BackupSource(store), STARTING)) {
+      RestoreRun run = ToolAccess.getAccess(session).createRestoreRun();
+      RestoreRecord record = run.beginWriting(reader.computeBackupId(), "/backup", false).join();
+      ToolAccess.getAccess(otherSession)
+          .createRestoreRun()
+          .joinWriting(reader.computeBackupId())
+          .join();
+      Database slowSession =
+          interceptTransactions(
+              session,
+              () -> {
+                if (transactionCount.incrementAndGet() == 1) {
+                  assertThatCode(
+                          () ->
+                              new RestoreShare(otherSession, reader, STARTING)
+                                  .writeFiles(Restore.createWriter(otherSession, STARTING, record)))
+                      .doesNotThrowAnyException();
+                }
+              });
+
+      try (BackupReader slowReader = new BackupReader(new BackupSource(store), serial)) {
+        new RestoreShare(slowSession, slowReader, serial)
+            .writeFiles(Restore.createWriter(slowSession, serial, record));
+      }
+      run.unlockCluster().join();
+    }
+
+    assertThat(transactionCount).hasValueGreaterThan(2);
+    assertThat(readCounters()).isEqualTo(ROWS);
   }
 
   @Test

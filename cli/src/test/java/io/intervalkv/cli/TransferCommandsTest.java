@@ -184,7 +184,9 @@ class TransferCommandsTest {
     try (LocalCluster target = startCluster(1, 1);
         Database database = connect(target)) {
       assertThat(runCommand(target, "restore", backup).stderr())
-          .contains("rows-00001.bin is damaged");
+          .contains("rows-00001.bin is damaged", "keeps the cluster locked", "--abandon");
+      assertThat(runCommand(target, "status").exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+      runSuccessfully(target, "restore", backup, "--abandon");
       CommandResult result = runCommand(target, "import", file);
 
       assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);

@@ -30,6 +30,11 @@ public final class InitCommand implements Callable<Integer> {
       description = "How long to wait for nodes that are starting. Default: 120.")
   double timeoutSeconds = 120;
 
+  @Option(
+      names = "--for-restore",
+      description = "Refuse applications until a restore has completed.")
+  boolean isRestoreRequired;
+
   @Option(names = "--json", description = "Print the result as a JSON object.")
   boolean isJson;
 
@@ -42,10 +47,9 @@ public final class InitCommand implements Callable<Integer> {
           "--connect has a cluster-id, but init forms a new cluster and chooses its id");
     }
     long clusterId;
-    try {
-      clusterId =
-          NettyInitializer.initializeCluster(
-              nodes, Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
+    Duration timeout = Duration.ofMillis(Math.round(timeoutSeconds * 1000));
+    try (NettyInitializer initializer = new NettyInitializer(nodes, timeout, isRestoreRequired)) {
+      clusterId = initializer.awaitClusterId();
     } catch (InitException exception) {
       ErrorReporter.printError(String.valueOf(exception.getMessage()));
       return exception.getReason() == InitException.Reason.TIMEOUT

@@ -50,6 +50,10 @@ record IncompleteOperation(String operation, String path, String advice) {
   }
 
   private static IncompleteOperation convertLock(RestoreDetails lock) {
+    if (lock.phase() == RestoreDetails.Phase.CHECKING && lock.path().isEmpty()) {
+      return new IncompleteOperation(
+          "restore", "", "the cluster refuses applications until a restore completes; start one");
+    }
     return new IncompleteOperation(
         "restore",
         lock.path(),

@@ -32,8 +32,8 @@ public interface RestoreRun extends AutoCloseable {
 
   /**
    * Returns the cluster's record. In the phase {@code WRITING}, nodes then serve this session too,
-   * until the restore has another owner. A joined restore is returned as {@code COMPLETE} only
-   * after all shards are unlocked. Call no other step of this run.
+   * until the restore has another owner. A restore of {@code backupId} is returned as {@code
+   * COMPLETE} only after all shards are unlocked. Call no other step of this run.
    */
   CompletableFuture<RestoreRecord> joinWriting(String backupId);
 
@@ -41,7 +41,7 @@ public interface RestoreRun extends AutoCloseable {
    * Takes over an incomplete restore to abandon it.
    *
    * @return a record in the phase {@code DELETING}, in which the caller must discard all rows. In
-   *     any other phase, the cluster is unlocked and its rows belong to applications.
+   *     any other phase, no row belongs to a restore.
    */
   CompletableFuture<RestoreRecord> beginDeleting();
 
@@ -51,7 +51,10 @@ public interface RestoreRun extends AutoCloseable {
    */
   void discardRow(Transaction transaction, VersionedValue row, long snapshotVersion);
 
-  /** Returns the cluster to applications, after the caller has written or deleted all rows. */
+  /**
+   * Returns the cluster to applications, after the caller has written or deleted all rows. After a
+   * deletion, a cluster that was formed for a restore waits for another one instead.
+   */
   CompletableFuture<RestoreRecord> unlockCluster();
 
   /** Makes the session an ordinary one again. The cluster of an incomplete restore stays locked. */

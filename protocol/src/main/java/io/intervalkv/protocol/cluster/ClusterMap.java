@@ -31,6 +31,7 @@ public final class ClusterMap implements Encodable {
   private final List<ShardInfo> dataShards;
   private final FormatState format;
   private final AccessList accessList;
+  private final boolean isRestoreRequired;
   private final long[] rangeStarts;
   private final int[] dataShardIds;
   private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
@@ -85,7 +86,8 @@ public final class ClusterMap implements Encodable {
         metadataShard,
         dataShards,
         format,
-        AccessList.EMPTY);
+        AccessList.EMPTY,
+        /* isRestoreRequired= */ false);
   }
 
   public ClusterMap(
@@ -97,8 +99,10 @@ public final class ClusterMap implements Encodable {
       ShardInfo metadataShard,
       List<ShardInfo> dataShards,
       FormatState format,
-      AccessList accessList) {
+      AccessList accessList,
+      boolean isRestoreRequired) {
     this.accessList = accessList;
+    this.isRestoreRequired = isRestoreRequired;
     this.format = format;
     this.clusterId = clusterId;
     this.epoch = epoch;
@@ -222,6 +226,25 @@ public final class ClusterMap implements Encodable {
     return shard;
   }
 
+  /** Returns whether the cluster was formed locked, for a restore. That never changes. */
+  public boolean isRestoreRequired() {
+    return isRestoreRequired;
+  }
+
+  public ClusterMap withRestoreRequired(boolean isRequired) {
+    return new ClusterMap(
+        clusterId,
+        epoch,
+        lastNodeId,
+        removedAddresses,
+        nodes,
+        metadataShard,
+        dataShards,
+        format,
+        accessList,
+        isRequired);
+  }
+
   /** Returns the data shard that owns {@code hashPosition}. */
   public ShardInfo findShard(int hashPosition) {
     return dataShards.get(findShardIndex(hashPosition));
@@ -259,6 +282,7 @@ public final class ClusterMap implements Encodable {
     format.encode(writer);
     if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
       accessList.encode(writer);
+      writer.writeBoolean(isRestoreRequired);
     }
   }
 
@@ -286,7 +310,8 @@ public final class ClusterMap implements Encodable {
           FormatState.decode(reader),
           reader.getFormatVersion() >= FormatRange.VERSION_7
               ? AccessList.decode(reader)
-              : AccessList.EMPTY);
+              : AccessList.EMPTY,
+          reader.getFormatVersion() >= FormatRange.VERSION_7 && reader.readBoolean());
     } catch (IllegalArgumentException exception) {
       throw new MalformedDataException("invalid cluster map: " + exception.getMessage(), exception);
     } finally {

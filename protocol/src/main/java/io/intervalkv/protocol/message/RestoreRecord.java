@@ -1,5 +1,6 @@
 package io.intervalkv.protocol.message;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
@@ -33,6 +34,10 @@ public record RestoreRecord(
   public static final RestoreRecord INITIAL =
       new RestoreRecord(0, Phase.NONE, NO_RUN_ID, NO_RUN_ID, 0, "", "");
 
+  /** Replaces {@link #INITIAL} in a cluster that was formed for a restore. No process owns it. */
+  private static final RestoreRecord INITIAL_LOCK =
+      new RestoreRecord(1, Phase.CHECKING, NO_RUN_ID, NO_RUN_ID, 0, "", "");
+
   /** The ordinals are stored. */
   public enum Phase {
     /** There was no restore, or it was refused or abandoned. */
@@ -50,6 +55,16 @@ public record RestoreRecord(
   /** Returns whether a shard with this record refuses applications. */
   public boolean isLocked() {
     return phase != Phase.NONE && phase != Phase.COMPLETE;
+  }
+
+  /** Returns whether the cluster is empty and locked, and a restore of any backup may begin. */
+  public boolean isAwaitingBackup() {
+    return phase == Phase.CHECKING && backupId.isEmpty();
+  }
+
+  /** Returns the record that applies to a shard of {@code map} which stores this one. */
+  public RestoreRecord applyInitialLock(ClusterMap map) {
+    return sequenceNumber == 0 && map.isRestoreRequired() ? INITIAL_LOCK : this;
   }
 
   /** Returns a copy that shows only the progress, and names no process and no backup. */

@@ -215,7 +215,7 @@ public final class ClusterFormation {
           pendingClusterId);
     }
     if (founder != null && request.clusterId() != 0 && request.nonce() == nonce) {
-      founder.authorizeCluster(request.clusterId(), request.replyNanos());
+      founder.authorizeCluster(request);
       tryCreateCluster(record);
     }
     return createInitReply(InitReply.State.WAITING, 0);

@@ -2,6 +2,8 @@ package io.intervalkv.server.formation;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.codec.FormatRange;
+import io.intervalkv.protocol.message.InitRequest;
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,7 @@ final class Founder {
   private final NodeInfo localNode;
   private final PollSchedule schedule;
   private long clusterId;
+  private boolean isRestoreRequired;
   private long authorizationEndNanos;
   private List<Long> previousRoundDiskIds = List.of();
 
@@ -35,21 +38,21 @@ final class Founder {
   }
 
   /**
-   * Starts or renews the authorization. Of concurrent requests, the first one keeps it.
-   *
-   * @param replyNanos when this node sent the reply that the request follows. The request itself
-   *     may have waited for any time.
+   * Starts or renews the authorization, from the time of the reply that {@code request} follows:
+   * the request itself may have waited for any time. Of concurrent requests, the first one keeps
+   * it.
    */
-  void authorizeCluster(long requestedClusterId, long replyNanos) {
-    long endNanos = replyNanos + AUTHORIZATION_NANOS;
+  void authorizeCluster(InitRequest request) {
+    long endNanos = request.replyNanos() + AUTHORIZATION_NANOS;
     if (endNanos - loop.getMonotonicNanos() <= 0) {
       return;
     }
     if (!isAuthorized()) {
-      clusterId = requestedClusterId;
+      clusterId = request.clusterId();
+      isRestoreRequired = request.isRestoreRequired();
       startRound(List.of());
     }
-    if (clusterId == requestedClusterId) {
+    if (clusterId == request.clusterId()) {
       authorizationEndNanos = endNanos;
     }
   }
@@ -78,7 +81,12 @@ final class Founder {
       return null;
     }
     ClusterMap map =
-        Placement.createMap(clusterId, nodes, settings.shardCount(), settings.replicationFactor());
+        Placement.createMap(clusterId, nodes, settings.shardCount(), settings.replicationFactor())
+            .withRestoreRequired(isRestoreRequired);
+    if (isRestoreRequired && map.getFormat().activeVersion() < FormatRange.VERSION_7) {
+      // A node of the previous release would not be locked.
+      return null;
+    }
     return new KnownCluster(new FoundingRecord(settings, map, diskIds), map);
   }
 

@@ -41,7 +41,8 @@ public record KnownCluster(FoundingRecord founding, ClusterMap map) implements E
         map.getMetadataShard(),
         map.getDataShards(),
         map.getFormat(),
-        map.getAccessList());
+        map.getAccessList(),
+        map.isRestoreRequired());
   }
 
   KnownCluster withMap(ClusterMap newMap) {

@@ -57,7 +57,8 @@ public final class MapDraft {
         allShards.getFirst(),
         allShards.subList(1, allShards.size()),
         format,
-        accessList);
+        accessList,
+        base.isRestoreRequired());
   }
 
   /** Returns the epoch that the map has if anything changes. */

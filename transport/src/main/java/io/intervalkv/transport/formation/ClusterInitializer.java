@@ -35,6 +35,7 @@ public final class ClusterInitializer {
   private final EventLoop loop;
   private final Connector connector;
   private final Duration timeout;
+  private final boolean isRestoreRequired;
   private final long startNanos;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private final Map<NodeAddress, Target> targets = new LinkedHashMap<>();
@@ -49,7 +50,9 @@ public final class ClusterInitializer {
 
   private record Reference(NodeAddress address, InitReply reply) {}
 
-  private ClusterInitializer(EventLoop loop, Connector connector, Duration timeout) {
+  private ClusterInitializer(
+      EventLoop loop, Connector connector, Duration timeout, boolean isRestoreRequired) {
+    this.isRestoreRequired = isRestoreRequired;
     this.loop = loop;
     this.connector = connector;
     this.timeout = timeout;
@@ -63,7 +66,18 @@ public final class ClusterInitializer {
    */
   public static CompletableFuture<Long> initializeCluster(
       EventLoop loop, Connector connector, List<NodeAddress> seeds, Duration timeout) {
-    ClusterInitializer initializer = new ClusterInitializer(loop, connector, timeout);
+    return initializeCluster(loop, connector, seeds, timeout, /* isRestoreRequired= */ false);
+  }
+
+  /** With {@code isRestoreRequired}, the cluster refuses applications until a restore completes. */
+  public static CompletableFuture<Long> initializeCluster(
+      EventLoop loop,
+      Connector connector,
+      List<NodeAddress> seeds,
+      Duration timeout,
+      boolean isRestoreRequired) {
+    ClusterInitializer initializer =
+        new ClusterInitializer(loop, connector, timeout, isRestoreRequired);
     seeds.forEach(initializer::addTarget);
     initializer.pollPeriodically();
     return initializer.result;
@@ -229,7 +243,8 @@ public final class ClusterInitializer {
         long clusterId =
             clusterIdsByNonce.computeIfAbsent(
                 reply.nonce(), nonce -> loop.getRandom().nextLong(1, Long.MAX_VALUE));
-        connection.sendPoll(new InitRequest(clusterId, reply.nonce(), reply.replyNanos()));
+        connection.sendPoll(
+            new InitRequest(clusterId, reply.nonce(), reply.replyNanos(), isRestoreRequired));
       } else {
         connection.sendPoll(InitRequest.QUERY);
       }

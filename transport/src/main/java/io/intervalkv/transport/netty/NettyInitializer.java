@@ -14,6 +14,11 @@ public final class NettyInitializer implements AutoCloseable {
   private final CompletableFuture<Long> result;
 
   public NettyInitializer(ConnectString nodes, Duration timeout) {
+    this(nodes, timeout, /* isRestoreRequired= */ false);
+  }
+
+  /** With {@code isRestoreRequired}, the cluster refuses applications until a restore completes. */
+  public NettyInitializer(ConnectString nodes, Duration timeout, boolean isRestoreRequired) {
     CompletableFuture<Long> loopFailure = new CompletableFuture<>();
     NettyEventLoop newLoop =
         new NettyEventLoop(
@@ -25,7 +30,9 @@ public final class NettyInitializer implements AutoCloseable {
     result =
         CompletableFuture.completedFuture(nodes.seeds())
             .thenComposeAsync(
-                seeds -> ClusterInitializer.initializeCluster(newLoop, newLoop, seeds, timeout),
+                seeds ->
+                    ClusterInitializer.initializeCluster(
+                        newLoop, newLoop, seeds, timeout, isRestoreRequired),
                 newLoop::execute)
             .applyToEither(loopFailure, clusterId -> clusterId);
   }

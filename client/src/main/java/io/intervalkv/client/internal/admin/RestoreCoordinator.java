@@ -62,7 +62,7 @@ final class RestoreCoordinator implements RestoreRun {
   public CompletableFuture<RestoreRecord> joinWriting(String backupId) {
     return runStep(
         record -> {
-          if (record.phase() == Phase.COMPLETE && record.jobId() == joinedRecord.jobId()) {
+          if (record.phase() == Phase.COMPLETE && record.backupId().equals(backupId)) {
             // Its owner may not have unlocked all shards yet.
             return copyRecord(record);
           }
@@ -82,7 +82,7 @@ final class RestoreCoordinator implements RestoreRun {
             switch (record.phase()) {
               case NONE, COMPLETE -> copyRecord(record);
               // The restore has written nothing, so any row belongs to an application.
-              case CHECKING -> changePhase(record, Phase.NONE, 0);
+              case CHECKING -> endChecking(record);
               case WRITING, DELETING -> changePhase(record, Phase.DELETING, 0);
             });
   }
@@ -109,13 +109,12 @@ final class RestoreCoordinator implements RestoreRun {
           }
           return switch (record.phase()) {
             case NONE, COMPLETE -> copyRecord(record);
-            case CHECKING -> changePhase(record, Phase.NONE, 0);
+            case CHECKING -> endChecking(record);
             case WRITING ->
                 // The version of its snapshot covers the batches of all runs.
                 EmptinessCheck.findAnyRow(session)
                     .thenCompose(check -> changePhase(record, Phase.COMPLETE, check.version()));
-            case DELETING ->
-                requireEmpty().thenCompose(version -> changePhase(record, Phase.NONE, version));
+            case DELETING -> requireEmpty().thenCompose(version -> endDeleting(record, version));
           };
         });
   }
@@ -125,8 +124,31 @@ final class RestoreCoordinator implements RestoreRun {
     session.submitTask(() -> session.getRouter().setRestoreRunId(RestoreRecord.NO_RUN_ID));
   }
 
+  private CompletableFuture<RestoreRecord> endChecking(RestoreRecord record) {
+    return record.isAwaitingBackup() ? copyRecord(record) : changePhase(record, Phase.NONE, 0);
+  }
+
+  /** A cluster that was formed for a restore stays locked for the next one. */
+  private CompletableFuture<RestoreRecord> endDeleting(RestoreRecord record, long emptyVersion) {
+    if (!session.getPublishedMap().isRestoreRequired()) {
+      return changePhase(record, Phase.NONE, emptyVersion);
+    }
+    return commitRecord(
+        new RestoreRecord(
+            record.sequenceNumber() + 1,
+            Phase.CHECKING,
+            record.jobId(),
+            runId,
+            emptyVersion,
+            "",
+            ""));
+  }
+
   private CompletableFuture<RestoreRecord> checkRecord(
       RestoreRecord record, String backupId, boolean isResumeAllowed) {
+    if (record.isAwaitingBackup()) {
+      return completedFuture(record);
+    }
     if (record.isLocked()) {
       checkResumable(record, backupId, isResumeAllowed);
       return completedFuture(record);
@@ -140,13 +162,13 @@ final class RestoreCoordinator implements RestoreRun {
 
   private CompletableFuture<RestoreRecord> lockCluster(
       RestoreRecord record, String backupId, String path) {
-    if (record.isLocked()) {
+    if (record.isLocked() && !record.isAwaitingBackup()) {
       return changePhase(record, record.phase(), 0);
     }
     return commitRecord(
         new RestoreRecord(
             record.sequenceNumber() + 1,
-            Phase.CHECKING,
+            record.isAwaitingBackup() ? Phase.WRITING : Phase.CHECKING,
             /* jobId= */ runId,
             runId,
             record.minVersion(),

@@ -115,7 +115,8 @@ public final class DataShard implements StateMachine {
 
   @Override
   public @Nullable RestoreRecord findRestoreLock() {
-    RestoreRecord restore = stateMachine.getRestore();
+    RestoreRecord restore =
+        stateMachine.getRestore().applyInitialLock(shardContext.getClusterMap());
     return restore.isLocked() ? restore : null;
   }
 

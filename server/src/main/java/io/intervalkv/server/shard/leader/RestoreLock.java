@@ -7,7 +7,6 @@ import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.server.shard.concurrency.CommandLog;
 import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.shard.replicated.ShardCommand;
-import io.intervalkv.server.shard.replicated.ShardStateMachine;
 import io.intervalkv.server.statemachine.Responder;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +28,10 @@ final class RestoreLock {
   private final VersionBounds bounds;
   private RestoreRecord record;
 
-  RestoreLock(CommandLog log, VersionBounds bounds, ShardStateMachine stateMachine) {
+  RestoreLock(CommandLog log, VersionBounds bounds, RestoreRecord record) {
     this.log = log;
     this.bounds = bounds;
-    this.record = stateMachine.getRestore();
+    this.record = record;
   }
 
   /** Returns the reason to refuse {@code request}, or null. Requests that end work always pass. */
