@@ -6,10 +6,15 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.message.Reply;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.server.formation.Placement;
+import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +22,7 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
   private static final long ORIGIN_MICROS = 1_800_000_000_000_000L;
   private static final long STALL_MICROS = 60_000;
   private static final long OLD_EPOCH = 7;
+  private static final long SHARD_VERSION = ORIGIN_MICROS + 5_000_000;
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final ClusterMap map =
@@ -24,7 +30,7 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
   private long rawMicros;
   private int readCountUntilStall = -1;
   private final ClusterClock clock = new ClusterClock(this::readRawNanos);
-  private final LeaseRecord leases = LeaseRecord.createForGrant(OLD_EPOCH, 0, clock);
+  private LeaseRecord leases = LeaseRecord.createForGrant(OLD_EPOCH, 0, clock);
   private int grantCount;
 
   /** The other nodes hold exact upper bounds of the old epoch, which no lower bound may pass. */
@@ -62,6 +68,77 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
     readCountUntilStall = -1;
     assertThat(ORIGIN_MICROS + rawMicros)
         .isBetween(clock.getEarliestMicros(), clock.getLatestMicros());
+  }
+
+  /** A leader of a later term may continue from an old lease until a later grant has committed. */
+  @Test
+  void keepsItsInheritedUncertaintyUntilAGrantAfterTheOldLeasesCommits() {
+    loop.setWallClockMicros(ORIGIN_MICROS);
+    clock.addSample(
+        new TimeSample(
+            ORIGIN_MICROS, ORIGIN_MICROS + 100_000, OLD_EPOCH, ClusterClock.LEASE_MICROS, 0, true),
+        0);
+    TimeReference reference = startReference();
+    for (int second = 0; second < 4; second++) {
+      advanceMillis(second == 0 ? 1 : 1000);
+      reference.handleCommit();
+    }
+
+    advanceMillis(2000);
+
+    assertThat(clock.getLatestMicros()).isPositive();
+    assertThat(clock.getEarliestMicros()).isLessThanOrEqualTo(ORIGIN_MICROS + rawMicros);
+    reference.handleCommit();
+    advanceMillis(100);
+    reference.handleCommit();
+    assertThat(clock.getUncertaintyMicros()).isBetween(1L, 1000L);
+  }
+
+  /** Release 0.2.0 has logged no grant, and a shard's commits may be ahead of the wall clocks. */
+  @Test
+  void startsTheFirstEpochOfAnOldClusterAboveItsShards() {
+    leases = LeaseRecord.NONE;
+    loop.setWallClockMicros(ORIGIN_MICROS);
+    clock.observeLoggedTime(ORIGIN_MICROS);
+    TimeReference reference = startReference();
+
+    advanceMillis(200);
+    reference.handleCommit();
+
+    assertThat(clock.getEarliestMicros()).isGreaterThan(SHARD_VERSION);
+  }
+
+  /** Its only shard has {@link #SHARD_VERSION}. */
+  private TimeReference startReference() {
+    ShardRequester requester =
+        new ShardRequester() {
+          @Override
+          public void sendRequest(
+              int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
+            loop.execute(() -> handler.handleReply(new Reply.VersionReply(SHARD_VERSION)));
+          }
+
+          @Override
+          public void relayRequest(
+              RequestFrame frame, int leaderEndpoint, long deadlineNanos, ReplyHandler handler) {
+            throw new AssertionError("a reference relays nothing");
+          }
+
+          @Override
+          public void sendOneWay(int shardId, Request request) {
+            throw new AssertionError("a reference sends only queries");
+          }
+        };
+    TimeReference reference = new TimeReference(loop, clock, new HostReports(), requester, this);
+    reference.start();
+    return reference;
+  }
+
+  private void advanceMillis(int millis) {
+    for (int index = 0; index < millis; index++) {
+      rawMicros += 1000;
+      loop.advanceMillis(1);
+    }
   }
 
   private long readRawNanos() {
