@@ -65,8 +65,11 @@ public final class IdempotentCall<T extends @Nullable Object> {
 
   private final long startNanos;
 
-  /** The cluster time of the start. Without an estimate of that, the version of the first read. */
-  private volatile long startMicros;
+  /** The cluster time of the start, if the session had an estimate of it. */
+  private final OptionalLong startMicros;
+
+  /** The version at which the first read found no result. */
+  private volatile long firstReadVersion = Long.MAX_VALUE;
 
   private volatile boolean isFenced;
 
@@ -85,8 +88,7 @@ public final class IdempotentCall<T extends @Nullable Object> {
     this.gate = new CommitGate(session.getClusterId(), runner.getCommitGate());
     this.rowKey = key.getRowKey();
     this.startNanos = session.getNowNanos();
-    this.startMicros =
-        session.getRouter().estimateServerMicrosAt(startNanos).orElse(Long.MAX_VALUE);
+    this.startMicros = session.getRouter().estimateServerMicrosAt(startNanos);
     this.precedingFenceVersion = services.knownFences.getPrecedingVersion(rowKey);
     runner.setApplicationBody(body);
   }
@@ -173,16 +175,19 @@ public final class IdempotentCall<T extends @Nullable Object> {
    */
   private void limitAge(Attempt attempt, List<VersionedValue> values) {
     long readVersion = values.get(0).validThrough();
-    startMicros = Math.min(startMicros, readVersion);
+    firstReadVersion = Math.min(firstReadVersion, readVersion);
+    long beginMicros = startMicros.orElse(firstReadVersion);
     long ageMicros =
-        Math.max((session.getNowNanos() - startNanos) / 1000, readVersion - startMicros);
+        Math.max(
+            (session.getNowNanos() - startNanos) / 1000,
+            readVersion - Math.min(beginMicros, firstReadVersion));
     if (ageMicros >= MAX_AGE_MICROS) {
       throw markFenced(
           attempt,
           "the call began over %d s ago, so a later use of its idempotency key may have expired"
               .formatted(TimeUnit.MICROSECONDS.toSeconds(MAX_AGE_MICROS)));
     }
-    attempt.idDeadlineMicros = startMicros + MAX_AGE_MICROS;
+    attempt.idDeadlineMicros = beginMicros + MAX_AGE_MICROS;
   }
 
   /** Returns the exception that ends this call as unsettled. */
