@@ -7,7 +7,7 @@
 
 **Why leaders move in a new cluster.** The first guess was an election after a stall of a cold loop. 14 new clusters were therefore sampled every 20 ms for 6 s, at a load average of 100 to 123 on 32 cores.
 In 7, some shards were not at their preferred leaders after the start, and returned to them by a transfer in that time. In one, those were shards 0 and 4, as in CI. One cluster also had an election,
-against a leader that counted as impaired. Of 3,106 samples, 9 showed an unavailable shard, and such samples of one shard were at most 38 ms apart. The election timeouts are therefore unchanged.
+against a leader that counted as impaired. Of 3,117 samples, 9 showed an unavailable shard, and such samples of one shard were at most 38 ms apart. The election timeouts are therefore unchanged.
 
 **A wrong fix.** The next version sampled for 2 s while anything was unsettled. That hid every real outage under 2 s, and its test was changed to expect that.
 

@@ -64,6 +64,7 @@ public final class CallWindow {
 
   private final DelayProbe probe;
   private final LoadMeter load;
+  private final StallDetector stallDetector;
   private final CommitDelay commitDelay = new CommitDelay();
   private final ShortTimeoutWindow shortTimeoutWindow = new ShortTimeoutWindow();
   private final IntSupplier runningCallCounter;
@@ -95,6 +96,7 @@ public final class CallWindow {
       Predicate<Runnable> virtualThreadStarter,
       IntSupplier runningCallCounter,
       LoadMeter load,
+      StallDetector stallDetector,
       Runnable openingListener) {
     this.probe =
         new DelayProbe(
@@ -107,6 +109,7 @@ public final class CallWindow {
             });
     this.runningCallCounter = runningCallCounter;
     this.load = load;
+    this.stallDetector = stallDetector;
   }
 
   /** Returns whether one more call may run. */
@@ -118,6 +121,13 @@ public final class CallWindow {
   /** Like {@link #isOpen}, for a call that otherwise waits. */
   boolean checkOpen(long timeoutNanos, long nowNanos) {
     updateBounds(nowNanos);
+    int runningCount = runningCallCounter.getAsInt();
+    if (runningCount + 1 <= maxCallCount) {
+      stallDetector.recordOpenWindow();
+    } else if (stallDetector.checkStall(runningCount, nowNanos)) {
+      stallDetector.recordOpenWindow();
+      maxCallCount = 2 * runningCount;
+    }
     if (isOpen(timeoutNanos)) {
       return true;
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -97,9 +98,13 @@ public final class TransactionLimiter {
 
   /**
    * @param virtualThreadStarter see {@link DelayProbe}
+   * @param pendingRequestCounter counts the session's requests without a reply, on the loop
    */
   public TransactionLimiter(
-      EventLoop loop, long maxHeapBytes, Predicate<Runnable> virtualThreadStarter) {
+      EventLoop loop,
+      long maxHeapBytes,
+      Predicate<Runnable> virtualThreadStarter,
+      IntSupplier pendingRequestCounter) {
     this.loop = loop;
     maxCallCount = maxHeapBytes / 2 / CALL_BYTES;
     maxValueBytes = maxHeapBytes / 4;
@@ -108,7 +113,12 @@ public final class TransactionLimiter {
     shedding = new SheddingRule(loop, load, callCount::get);
     window =
         new CallWindow(
-            loop, virtualThreadStarter, this::getStartedCount, load, this::wakeStartQueue);
+            loop,
+            virtualThreadStarter,
+            this::getStartedCount,
+            load,
+            new StallDetector(() -> pendingRequestCounter.getAsInt() > 0 || hasAdmissionWaiters()),
+            this::wakeStartQueue);
     startQueue = new StartQueue(loop, shedding, window, queuedCallCount, () -> hasEnoughWaiters(0));
     queues = new AdmissionQueues(loop, shedding, window, startQueue);
     burstBudget = new BurstBudget(loop.getMonotonicNanos());
@@ -290,6 +300,10 @@ public final class TransactionLimiter {
 
   private boolean hasShedBacklog() {
     return shedding.isShedding() && getRunningCount() < callCount.get();
+  }
+
+  private boolean hasAdmissionWaiters() {
+    return queues.getWaiterCount() > 0;
   }
 
   private void wakeStartQueue() {

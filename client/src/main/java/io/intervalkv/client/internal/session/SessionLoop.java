@@ -40,7 +40,9 @@ abstract class SessionLoop {
     this.loop = loop;
     this.access = access;
     this.router = router;
-    this.limiter = new TransactionLimiter(loop, maxHeapBytes, access.virtualThreadStarter());
+    this.limiter =
+        new TransactionLimiter(
+            loop, maxHeapBytes, access.virtualThreadStarter(), router::getPendingRequestCount);
   }
 
   public long getNowNanos() {

@@ -19,7 +19,13 @@ class CallWindowTest {
   private final ArrayDeque<Commit> commits = new ArrayDeque<>();
   private final LoadMeter load = new LoadMeter(() -> false, loop.getMonotonicNanos());
   private final CallWindow window =
-      new CallWindow(loop, task -> false, commits::size, load, () -> {});
+      new CallWindow(
+          loop,
+          task -> false,
+          commits::size,
+          load,
+          new StallDetector(() -> !commits.isEmpty()),
+          () -> {});
   private int shardCount = 8;
   private int queuedCount;
   private int startedCount;
