@@ -54,6 +54,18 @@ faults: it can stop when it returns with discarded commits, or when another node
 - After a confirmation, a term takes 9 bytes instead of 1 or 2 in that shard's messages, and twice that in each stored entry. After one of the metadata shard, each request and Raft frame has 5 to 7 more bytes for the epoch. `status` shows these large numbers.
 - Nothing else changes on the path of a commit, apart from two comparisons per event.
 
+## Results
+
+`DataLossScenario` is the simulator's run with a real loss: 3 or 5 replicas, a rollback, an erased log tail or a confirmation on both sides, and power losses while the holders catch up.
+
+| Build | Failed seeds | Failed scripted cases |
+|---|---|---|
+| Complete | 0 of 300 | 0 of 10 |
+| A confirmation keeps the term | 49 of 60: two maps for one epoch, exits and hangs | 8 of 10 |
+| A snapshot keeps the earlier history's data | 22 of 60: unequal replicas, and aborted outcomes of commits | 4 of 10 |
+
+`DiscardedStateTest` fails without the rule for a repair's sources, and without that for the map's epoch.
+
 ## Wrong guesses
 
 - **"A discarded admission ends with the snapshot."** In 1 of the first 100 seeds, two running members of five kept admissions that the new history lacked, and two others restarted. The first two
