@@ -46,6 +46,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [A member is a disk and a process](disk-identity.md)
 - [A restart while another zone is down](restart-during-outage.md)
 - [A confirmation starts a new history](history-numbers.md)
+- [Losses around restarts that remain](remaining-loss-cases.md)
 - [Liveness with admissions](admission-liveness.md)
 - [A machine that was restored with its memory kept its vote](memory-restore.md)
 - [A damaged log tail looked like a torn write](damaged-log-tail.md)

@@ -76,6 +76,11 @@ public final class LoopCheck implements RecoveryHost {
   }
 
   @Override
+  public boolean isOnlyReplica() {
+    return map.getMetadataShard().replicas().size() == 1;
+  }
+
+  @Override
   public boolean canRebuildGroups() {
     return false;
   }

@@ -121,6 +121,11 @@ public final class LoopRecovery implements RecoveryHost {
   }
 
   @Override
+  public boolean isOnlyReplica() {
+    return getReplicaCount() == 1;
+  }
+
+  @Override
   public boolean canRebuildGroups() {
     return getReplicaCount() >= MIN_LOG_REBUILD_REPLICA_COUNT;
   }

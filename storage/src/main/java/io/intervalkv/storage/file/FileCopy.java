@@ -1,5 +1,7 @@
 package io.intervalkv.storage.file;
 
+import java.util.function.Consumer;
+
 /** Copies files within one directory. Blocking. */
 public final class FileCopy {
   private static final int BUFFER_BYTES = 1 << 20;
@@ -16,6 +18,17 @@ public final class FileCopy {
       long sizeBytes,
       String temporaryName,
       String targetName) {
+    copyFile(directory, source, sizeBytes, temporaryName, targetName, _ -> {});
+  }
+
+  /** Lets {@code editor} change the copy before its sync. */
+  public static void copyFile(
+      StorageDirectory directory,
+      StorageFile source,
+      long sizeBytes,
+      String temporaryName,
+      String targetName,
+      Consumer<StorageFile> editor) {
     try (StorageFile target = directory.createFile(temporaryName)) {
       byte[] buffer = new byte[(int) Math.min(sizeBytes, BUFFER_BYTES)];
       for (long offset = 0; offset < sizeBytes; offset += buffer.length) {
@@ -23,6 +36,7 @@ public final class FileCopy {
         source.readBytes(offset, buffer, 0, length);
         target.writeBytes(offset, buffer, 0, length);
       }
+      editor.accept(target);
       target.syncData();
     }
     directory.renameFile(temporaryName, targetName);

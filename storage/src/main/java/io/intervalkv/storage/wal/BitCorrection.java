@@ -89,11 +89,10 @@ final class BitCorrection {
     return batch;
   }
 
-  void repairFile() {
+  void repairFile(SegmentFiles files) {
     LOGGER.warn(
         "{} has a flipped bit at offset {}. It is corrected", segment.path, correctedOffset);
-    segment.file.writeBytes(correctedOffset, new byte[] {correctedByte}, 0, 1);
-    segment.file.syncData();
+    files.replaceByte(segment, correctedOffset, correctedByte);
   }
 
   private static byte[] readBytes(Segment segment, long fileOffset, int sizeBytes) {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Records the last synced batch outside the segments. It proves that a missing batch was lost,
  * which a missing terminator only makes possible. The record is current after a stop or a crash of
- * the process. It is synced only when the log opens and closes, so after a power loss it is a lower
- * bound. Blocking.
+ * the process. With other replicas, it is synced only when the log opens and closes, so after a
+ * power loss it is a lower bound. Blocking.
  */
 final class EndRecordFile {
   static final String NAME = "end";
@@ -68,6 +68,7 @@ final class EndRecordFile {
   private final AtomicFile atomicFile;
   private @Nullable StorageFile file;
   private EndRecord lastRecord = EndRecord.UNKNOWN;
+  private boolean isEachRecordSynced;
 
   /** Its size never decreases, because the file is overwritten in place. */
   private byte[] padding = new byte[MIN_BODY_BYTES];
@@ -100,10 +101,19 @@ final class EndRecordFile {
     file = directory.openFile(NAME);
   }
 
+  /** Is for a log whose damaged last batch no other replica could tell from a torn write. */
+  void syncEachRecord() {
+    isEachRecordSynced = true;
+  }
+
   /** Follows the sync of the batch {@code sequence}, and precedes its callbacks. */
   void recordSync(long sequence, long salt, BatchSummary summary) {
     lastRecord = new EndRecord(sequence, false, salt, summary);
-    writeRecord(Objects.requireNonNull(file), false);
+    StorageFile openFile = Objects.requireNonNull(file);
+    writeRecord(openFile, false);
+    if (isEachRecordSynced) {
+      openFile.syncData();
+    }
   }
 
   /** Makes the record durable and closes the file, if it is open. No batch may follow. */

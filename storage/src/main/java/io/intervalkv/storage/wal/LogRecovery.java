@@ -97,8 +97,8 @@ final class LogRecovery {
   }
 
   /** Writes the bits that the replay has corrected. */
-  void writeCorrections() {
-    corrections.forEach(BitCorrection::repairFile);
+  void writeCorrections(SegmentFiles files) {
+    corrections.forEach(correction -> correction.repairFile(files));
   }
 
   /**

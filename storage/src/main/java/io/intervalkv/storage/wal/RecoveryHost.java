@@ -19,6 +19,9 @@ public interface RecoveryHost {
    */
   LogPosition selectAppliedPosition(int groupId, long baseIndex);
 
+  /** Returns whether no other log holds the entries of this one. */
+  boolean isOnlyReplica();
+
   /** Returns whether {@link #recordLoss} accepts a loss. */
   boolean canRebuildGroups();
 

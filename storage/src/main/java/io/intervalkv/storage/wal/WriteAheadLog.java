@@ -106,7 +106,7 @@ public final class WriteAheadLog implements AutoCloseable {
         !recovery.isEndVerified()
             || (recovery.getGapError() == null && isAnyStateAhead(appliedPositions));
 
-    recovery.writeCorrections();
+    recovery.writeCorrections(files);
     recovery.syncLastBatch(files);
     files.finishRecovery(usedSegments);
     // A new segment has a new salt, so later writes cannot complete a torn batch.
@@ -138,6 +138,9 @@ public final class WriteAheadLog implements AutoCloseable {
       group.gapIndex = host.recordGap(applied.getKey(), hasGap ? group.getBaseIndex() : 0);
     }
     endRecord.openFile(recovery.getLastSequence(), storedEnd);
+    if (host.isOnlyReplica()) {
+      endRecord.syncEachRecord();
+    }
   }
 
   /**

@@ -12,8 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param lostGroupIds receives the lost groups; if null, a loss is refused
  */
 record TestRecoveryHost(
-    Map<Integer, LogPosition> appliedPositions, @Nullable Set<Integer> lostGroupIds)
+    Map<Integer, LogPosition> appliedPositions,
+    @Nullable Set<Integer> lostGroupIds,
+    boolean isOnlyReplica)
     implements RecoveryHost {
+  TestRecoveryHost(
+      Map<Integer, LogPosition> appliedPositions, @Nullable Set<Integer> lostGroupIds) {
+    this(appliedPositions, lostGroupIds, /* isOnlyReplica= */ false);
+  }
+
   @Override
   public Set<Integer> getGroupIds() {
     return appliedPositions.keySet();

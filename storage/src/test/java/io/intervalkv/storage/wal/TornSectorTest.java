@@ -3,9 +3,11 @@ package io.intervalkv.storage.wal;
 import static io.intervalkv.storage.wal.TestEntries.assertSameEntries;
 import static io.intervalkv.storage.wal.TestEntries.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
+import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.file.StorageIoException;
@@ -50,6 +52,61 @@ class TornSectorTest {
           .isGreaterThanOrEqualTo(acknowledged.size());
       assertSameEntries(recovered.subList(0, acknowledged.size()), acknowledged);
     }
+  }
+
+  @Test
+  void keepsAcknowledgedEntriesDuringTheCorrectionOfABit() {
+    for (int writeCount = 0; remainingWriteCount <= 0; writeCount++) {
+      InMemoryDirectory directory = new InMemoryDirectory(writeCount);
+      LogEntry entry = createEntry(1, 1, 100);
+      WriteAheadLog log = scheduler.openLog(directory, SETTINGS, APPLIED);
+      log.getLogStore(GROUP_ID).appendEntry(entry);
+      log.runAfterDurable(() -> {});
+      scheduler.runUntilIdle();
+      log.close();
+      directory.flipBit(findFirstSegment(directory), SECTOR_BYTES + BatchFormat.HEADER_BYTES, 0);
+      remainingWriteCount = writeCount;
+      try {
+        scheduler.openLog(interceptWrites(StorageDirectory.class, directory), SETTINGS, APPLIED);
+      } catch (StorageIoException exception) {
+        assertThat(exception).hasMessage("power loss");
+      }
+      directory.simulatePowerLoss();
+
+      assertSameEntries(
+          scheduler.openLog(directory, SETTINGS, APPLIED).takeRecoveredLog(GROUP_ID).entries(),
+          List.of(entry));
+    }
+  }
+
+  /** Without the record of the sync, the damage would pass for a torn write. */
+  @Test
+  void reportsDamagedLastBatchOfTheOnlyReplicaAfterAPowerLoss() {
+    RecoveryHost host = new TestRecoveryHost(APPLIED, null, /* isOnlyReplica= */ true);
+    for (int seed = 0; seed < 20; seed++) {
+      InMemoryDirectory directory = new InMemoryDirectory(seed);
+      WriteAheadLog log = scheduler.openLog(directory, SETTINGS, host);
+      for (int index = 1; index <= 2; index++) {
+        log.getLogStore(GROUP_ID).appendEntry(createEntry(index, 1, 100));
+        log.runAfterDurable(() -> {});
+        scheduler.runUntilIdle();
+      }
+      directory.simulatePowerLoss();
+      try (StorageFile file = directory.openFile(findFirstSegment(directory))) {
+        destroySectors(file, 2 * SECTOR_BYTES, 1);
+      }
+
+      assertThatThrownBy(() -> scheduler.openLog(directory, SETTINGS, host))
+          .isInstanceOf(CorruptStorageException.class);
+    }
+  }
+
+  private static String findFirstSegment(InMemoryDirectory directory) {
+    return directory.listFiles().stream()
+        .filter(name -> name.startsWith("segment-"))
+        .sorted()
+        .findFirst()
+        .orElseThrow();
   }
 
   private void appendAndRestart(InMemoryDirectory directory, List<LogEntry> acknowledged) {
