@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One of three zones is unreachable, and a node of another one restarts. The fields name the
@@ -109,11 +108,9 @@ class RestartDuringOutageTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A process that stops after its shard has lost the majority makes no promise",
-      withExceptions = AssertionError.class)
-  void servesAfterTheNodesOfAZoneWithFiveReplicasStopInTurn() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 10_000})
+  void servesAfterTheNodesOfAZoneWithFiveReplicasStopInTurn(int gapMillis) {
     startCluster(6, 6, 5);
     listZone(cluster.getNodes().get(0)).forEach(SimulatedNode::cutPower);
     advanceTime(PROMISE_PERIOD);
@@ -121,7 +118,7 @@ class RestartDuringOutageTest {
     for (SimulatedNode node : zone) {
       cluster.waitForResult(node.drainLeaderships());
       node.kill();
-      advanceTime(Duration.ofMillis(100));
+      advanceTime(Duration.ofMillis(gapMillis));
     }
     zone.forEach(SimulatedNode::start);
     advanceTime(RECOVERY_LIMIT);
@@ -147,6 +144,65 @@ class RestartDuringOutageTest {
     witness.pause(Duration.ofMillis(300));
     advanceTime(Duration.ofMillis(delayMillis));
     restartNode(promiser, fault);
+    verifyAndChangeValue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,SIGTERM", "6,SIGKILL"})
+  void servesAfterARestartBesideAHungDisk(int nodeCount, Fault fault) {
+    startDiskHang(nodeCount);
+    restartNode(promiser, fault);
+    verifyAndChangeValue();
+  }
+
+  /** One of the two is the follower of a leader that the hung member keeps in its term. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void offersConfirmationAfterACrashBesideAHungDisk(boolean isOtherNodeKilled) {
+    startDiskHang(3);
+    SimulatedNode node = isOtherNodeKilled ? witness : promiser;
+    node.kill();
+    node.start();
+    advanceTime(RECOVERY_LIMIT);
+    node.confirmDisk();
+    verifyAndChangeValue();
+  }
+
+  /** The delays cover the phases of the idle ticks. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void servesAfterACrashOneSecondIntoAnOutageOfAnIdleCluster(int delayMillis) {
+    startCluster(6, 1, 3);
+    advanceTime(Duration.ofSeconds(25).plusMillis(delayMillis));
+    listZone(absent).forEach(SimulatedNode::cutPower);
+    advanceTime(Duration.ofSeconds(1));
+    restartNode(promiser, Fault.SIGKILL);
+    verifyAndChangeValue();
+  }
+
+  /** The move's target is the only other node of the zone, and stores no entry. */
+  @Test
+  void servesAfterACrashOfTheSourceOfAMove() {
+    startCluster(3, 1, 3);
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.source().toString().equals("node4")
+                    && frame.message() instanceof PeerFrame.RaftFrame);
+    SimulatedNode target = cluster.addNode(promiser.getConfig().zone(), 1);
+    cluster.waitUntil("the join", () -> !target.listMaps().isEmpty());
+    ClusterMap map = cluster.findLatestMap().orElseThrow();
+    Request.SetNodeState drain =
+        new Request.SetNodeState(
+            promiser.findMember(map).orElseThrow().nodeId(), NodeState.DRAINING);
+    cluster.waitForResult(cluster.startClient().sendMembershipRequest(map, drain, RECOVERY_LIMIT));
+    cluster.waitUntil(
+        "a move", () -> cluster.findLatestMap().orElseThrow().getShard(1).move() != null);
+    absent.cutPower();
+    advanceTime(PROMISE_PERIOD);
+
+    restartNode(promiser, Fault.SIGKILL);
     verifyAndChangeValue();
   }
 
@@ -389,6 +445,13 @@ class RestartDuringOutageTest {
     verifyAndChangeValue();
     advanceTime(PROMISE_PERIOD);
     return partition;
+  }
+
+  private void startDiskHang(int nodeCount) {
+    startCluster(nodeCount, 1, 3);
+    absent.getMachine().setDiskLatencyNanos(Duration.ofHours(1).toNanos());
+    verifyAndChangeValue();
+    advanceTime(RECOVERY_LIMIT);
   }
 
   private void restartNode(SimulatedNode node, Fault fault) {

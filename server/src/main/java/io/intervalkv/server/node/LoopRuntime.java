@@ -202,6 +202,7 @@ final class LoopRuntime
       followerBudgetBytes = Math.min(followerBudgetBytes, peer.getVoteBudgetBytes());
     }
     participantMonitor.setFollowerBudgetBytes(followerBudgetBytes);
+    peerMonitor.setLogStallNanos(storage.getLogStallNanos());
     peerMonitor.tick(nowNanos);
     LoopHealth health = peerMonitor.getHealth();
     repairPacer.recordDelay(

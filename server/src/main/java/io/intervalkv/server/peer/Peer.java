@@ -26,7 +26,10 @@ public final class Peer {
   /** An established replication connection is silent while one large frame is in transit. */
   private static final int REPLICATION_TIMEOUT_MULTIPLIER = 4;
 
-  /** For how many idle ticks a {@link PeerFrame.PortProbeFailure} or its confirmation is valid. */
+  /**
+   * For how many idle ticks a {@link PeerFrame.PortProbeFailure}, its confirmation or a {@link
+   * PeerFrame.LogStall} is valid.
+   */
   private static final int PROBE_FAILURE_TICK_COUNT = 3;
 
   private final PeerMonitor monitor;
@@ -54,6 +57,7 @@ public final class Peer {
   private long peakDelayNanos;
   private long probeFailureExpiryNanos = Long.MIN_VALUE;
   private long confirmationExpiryNanos = Long.MIN_VALUE;
+  private long logStallExpiryNanos = Long.MIN_VALUE;
   private long voteBudgetBytes = Long.MAX_VALUE;
   private boolean isReachable;
   private String lastRefusal = "";
@@ -102,6 +106,8 @@ public final class Peer {
               probeFailureExpiryNanos = computeExpiryNanos();
             } else if (frame instanceof PeerFrame.BlockedPortConfirmation) {
               confirmationExpiryNanos = computeExpiryNanos();
+            } else if (frame instanceof PeerFrame.LogStall) {
+              logStallExpiryNanos = computeExpiryNanos();
             } else if (frame instanceof PeerFrame.Ping ping) {
               rollbackDetector.verifyPing(ping, loop.getMonotonicNanos());
               (isControl ? replication : control).retainIncarnation(ping.incarnation());
@@ -173,6 +179,21 @@ public final class Peer {
   /** Returns whether both connections work, and a ping has arrived within the election timeout. */
   public boolean isResponsive() {
     return replication.isEstablished() && isProcessAlive();
+  }
+
+  /** Returns whether the peer reports that it stores no entry and no vote. */
+  public boolean isLogStalled() {
+    return loop.getMonotonicNanos() < logStallExpiryNanos;
+  }
+
+  /** Returns whether the peer can take part in an election or a commit. */
+  public boolean canJoinQuorum() {
+    return isResponsive() && !isLogStalled();
+  }
+
+  /** Returns the monotonic time of the latest ping. Unlike timeouts, it does not count ticks. */
+  public long getLastPingNanos() {
+    return lastPingArrivalNanos;
   }
 
   /** Starts to update {@link #hasPortProbeFailed}. */
@@ -331,6 +352,9 @@ public final class Peer {
     }
     heartbeats.startBatch(mayUseReplication && control.isEstablished());
     tickPortProbe(intervalNanos);
+    if (monitor.isLogStallReported()) {
+      heartbeats.addTickFrame(new PeerFrame.LogStall());
+    }
     if (isKeepaliveDue) {
       nextKeepaliveNanos =
           nowNanos + Math.max(KEEPALIVE_INTERVAL_NANOS, MIN_KEEPALIVE_TICK_COUNT * intervalNanos);
@@ -381,6 +405,9 @@ public final class Peer {
       monitor.getNetworkStalls().recordStall(detector.getNanosSinceLastPing() - sendIntervalNanos);
     }
     detector.recordPing(ping, ping.incarnation() != incarnation);
+    if (ping.incarnation() != incarnation) {
+      logStallExpiryNanos = Long.MIN_VALUE;
+    }
     incarnation = ping.incarnation();
     lastPingSentNanos = ping.sentNanos();
     lastPingArrivalNanos = nowNanos;

@@ -104,6 +104,14 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
+  /** Sent in every tick while the sender's log does not finish a write, from format 7 on. */
+  record LogStall() implements PeerFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(21);
+    }
+  }
+
   /**
    * Carries a Raft message.
    *
@@ -410,6 +418,7 @@ public sealed interface PeerFrame extends Encodable {
                   reader.readList(ReplicaReport::decode));
           case 19 -> new PortProbeFailure();
           case 20 -> new BlockedPortConfirmation();
+          case 21 -> new LogStall();
           case 32 ->
               new PromiseUpdate(
                   reader.readVarInt(),

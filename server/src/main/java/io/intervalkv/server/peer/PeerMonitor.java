@@ -3,6 +3,7 @@ package io.intervalkv.server.peer;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -28,6 +29,9 @@ public final class PeerMonitor {
 
   /** A congestion counts this long, because admission empties the queues from time to time. */
   private static final long CONGESTION_NANOS = 1_000_000_000;
+
+  /** A loop whose log stalls for longer counts as absent in the rules for restarts. */
+  private static final long MAX_LOG_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop loop;
   private final Connector connector;
@@ -58,6 +62,7 @@ public final class PeerMonitor {
   private long nextStallLogNanos = Long.MIN_VALUE;
   private long roundTripNanos;
   private long bestRoundTripNanos = Long.MAX_VALUE;
+  private long logStallNanos;
   private boolean isReplicationThrottled;
   private boolean isReplicationDelayed;
   private long congestionEndNanos = Long.MIN_VALUE;
@@ -138,6 +143,16 @@ public final class PeerMonitor {
     return List.copyOf(nodeIds);
   }
 
+  /** Sets for how long this loop's log has had pending writes without finishing one. */
+  public void setLogStallNanos(long stallNanos) {
+    logStallNanos = stallNanos;
+  }
+
+  boolean isLogStallReported() {
+    return logStallNanos > MAX_LOG_STALL_NANOS
+        && map.getFormat().activeVersion() >= FormatRange.VERSION_7;
+  }
+
   public TickTimer getTickTimer() {
     return tickTimer;
   }
@@ -201,6 +216,30 @@ public final class PeerMonitor {
     isReplicationDelayed = delayedCount > 1 && delayedCount == responsiveCount;
     if (isReplicationDelayed) {
       congestionEndNanos = nowNanos + CONGESTION_NANOS;
+    }
+    if (tickTimer.getIntervalNanos() > tickNanos) {
+      checkIdlePeers(nowNanos + tickTimer.getIntervalNanos());
+    }
+  }
+
+  /**
+   * Returns to short ticks as soon as the ping of a responsive peer is overdue. Timeouts count
+   * ticks, so an idle loop would notice an outage, and prepare for a crash, only after seconds.
+   */
+  private void checkIdlePeers(long nextTickNanos) {
+    long oldestPingNanos =
+        activePeers.stream()
+            .filter(Peer::isResponsive)
+            .mapToLong(Peer::getLastPingNanos)
+            .min()
+            .orElse(nextTickNanos);
+    long dueNanos =
+        oldestPingNanos + settings.getIdleTickNanos() + settings.minElectionTimeout().toNanos();
+    long nowNanos = loop.getMonotonicNanos();
+    if (dueNanos <= nowNanos) {
+      tickTimer.recordActivity();
+    } else if (dueNanos < nextTickNanos) {
+      loop.schedule(dueNanos - nowNanos, () -> checkIdlePeers(nextTickNanos));
     }
   }
 

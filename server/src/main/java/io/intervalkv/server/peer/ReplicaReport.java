@@ -10,6 +10,7 @@ import io.intervalkv.raft.Membership;
  * The state of one replica, for a member that has restarted or knows no leader.
  *
  * @param isLost whether the replica is known to lack data
+ * @param isLeader whether the replica leads, and no stalled log keeps it from committing
  * @param areVotersReachable whether all other voters of {@code membership} respond to its loop
  * @param membership the one at {@code lastPosition}, the end of its log
  */

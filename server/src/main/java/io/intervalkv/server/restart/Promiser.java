@@ -3,6 +3,7 @@ package io.intervalkv.server.restart;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.PromiseStatus;
 import io.intervalkv.protocol.message.Request;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +60,7 @@ final class Promiser {
   private long nextSequenceNumber;
   private int attemptCount;
   private long nextAttemptNanos;
+  private long outageStartNanos;
   private long nextSendNanos;
   private long stallEndNanos = Long.MIN_VALUE;
   private boolean isStopping;
@@ -101,7 +104,7 @@ final class Promiser {
   /** Returns whether a stop should wait, because a witness has yet to accept the last promise. */
   boolean isStopPremature() {
     return !raft.isRecovering()
-        && (isPromiseUseful() || isMajorityStalled())
+        && isLastPromiseUseful()
         && (promise == null || promise.hasArbiter() || !isHeld || isReleasing);
   }
 
@@ -129,11 +132,11 @@ final class Promiser {
       requestFence(nowNanos);
     } else if (promise != null) {
       maintainPromise(promise, nowNanos);
-    } else if (!isPromiseUseful()) {
-      nextAttemptNanos = nowNanos + PROMISE_DELAY_NANOS;
     } else if (isStopping) {
-      makePromise(selectWitness(), null);
-    } else if (nowNanos >= nextAttemptNanos && arbiter == null) {
+      makePromise(isLastPromiseUseful() ? selectWitness() : Endpoints.NONE, null);
+    } else if (!isPromiseUseful()) {
+      outageStartNanos = nowNanos;
+    } else if (nowNanos >= nextAttemptNanos && arbiter == null && isOutageLasting(nowNanos)) {
       nextAttemptNanos = nowNanos + PROMISE_DELAY_NANOS;
       openTicket();
     }
@@ -180,6 +183,25 @@ final class Promiser {
     return false;
   }
 
+  /** An idle loop notices a silent voter late, so its last ping also dates the outage. */
+  private boolean isOutageLasting(long nowNanos) {
+    long thresholdNanos = nowNanos - PROMISE_DELAY_NANOS;
+    return outageStartNanos <= thresholdNanos
+        || raft.getMembership().voters().stream()
+            .anyMatch(
+                id -> !isReachable(id) && peers.apply(id).getLastPingNanos() <= thresholdNanos);
+  }
+
+  /** The other nodes of a stopping zone may have exited, and taken the majority with them. */
+  private boolean isLastPromiseUseful() {
+    Membership membership = raft.getMembership();
+    IntPredicate isOther = id -> id != raft.getMemberId();
+    return isMajorityStalled()
+        || (!membership.voters().stream().allMatch(this::isReachable)
+            && membership.voters().stream().anyMatch(id -> isOther.test(id) && isReachable(id))
+            && !membership.isQuorum(isOther.and(this::isStaying)));
+  }
+
   private boolean isMajorityStalled() {
     return host.getEventLoop().getMonotonicNanos() < stallEndNanos
         && !raft.getMembership().isQuorum(this::isReachable);
@@ -190,18 +212,19 @@ final class Promiser {
   }
 
   private boolean isReachable(int memberId) {
-    return memberId == raft.getMemberId() || peers.apply(memberId).isResponsive();
+    return memberId == raft.getMemberId() || peers.apply(memberId).canJoinQuorum();
   }
 
   /**
    * Prefers a member that does not stop or fail together with this one. Unless this process stops,
-   * the member must have an arbiter. Returns 0 without a leader, since the log may then name a
-   * process that has ended.
+   * the member must have an arbiter. Without a leader the log may name a process that has ended, so
+   * only a stopping process, which has no later chance, gets a result then.
    */
   private int selectWitness() {
     Membership membership = raft.getMembership();
     return membership.voters().stream()
-        .filter(id -> raft.getLeaderId() != Endpoints.NONE && id != raft.getMemberId())
+        .filter(id -> isStopping || raft.getLeaderId() != Endpoints.NONE)
+        .filter(id -> id != raft.getMemberId())
         .filter(id -> isReachable(id) && findAppliedAdmission(id) != null)
         .filter(id -> membership.getIncarnation(id) == getAppliedIncarnation(id))
         .filter(id -> isStopping || !listArbiters(id).isEmpty())
@@ -260,8 +283,8 @@ final class Promiser {
   }
 
   /**
-   * Returns the nodes outside the shard. One in the witness's zone would fail with the witness, and
-   * leave this process unable to serve with the third member.
+   * Returns the nodes that {@linkplain #canArbitrate can arbitrate}. One in the witness's zone
+   * would fail with the witness, and leave this process unable to serve with the third member.
    */
   private List<NodeInfo> listArbiters(int witnessId) {
     ClusterMap map = host.getClusterMap();
@@ -271,9 +294,23 @@ final class Promiser {
     String ownZone = map.getHost(raft.getMemberId()).zone();
     String witnessZone = map.getHost(witnessId).zone();
     return map.getNodes().stream()
-        .filter(node -> !node.isDown() && !isMemberNode(node.nodeId()))
+        .filter(node -> !node.isDown() && canArbitrate(node.nodeId(), witnessId))
         .filter(node -> node.zone().equals(ownZone) || !node.zone().equals(witnessZone))
         .toList();
+  }
+
+  /**
+   * Returns whether the node is outside the shard, or receives this replica. The target of another
+   * move could fail together with the witness just after it has become a voter.
+   */
+  private boolean canArbitrate(int nodeId, int witnessId) {
+    ReplicaMove move = host.getClusterMap().getShard(shardId).move();
+    return !isMemberNode(nodeId)
+        || (move != null
+            && move.source() == raft.getMemberId()
+            && move.target() != witnessId
+            && Endpoints.getNodeId(move.target()) == nodeId
+            && Endpoints.getNodeId(move.source()) != nodeId);
   }
 
   private boolean isMemberNode(int nodeId) {
@@ -321,8 +358,10 @@ final class Promiser {
     } else if (witness.incarnation() != current.witnessIncarnation()) {
       discardPromise();
     } else if (!isReleasing
-        && !((isMajorityStalled() || (isPromiseUseful() && isReachable(witnessId)))
-            && !isMemberNode(current.arbiterNodeId())
+        && !((isMajorityStalled()
+                || ((isStopping ? isLastPromiseUseful() : isPromiseUseful())
+                    && isReachable(witnessId)))
+            && canArbitrate(current.arbiterNodeId(), witnessId)
             && raft.getMembership().voters().contains(witnessId))) {
       startRelease();
     } else if (isStopping && !isReleasing && current.hasArbiter()) {

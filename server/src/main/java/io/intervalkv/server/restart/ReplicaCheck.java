@@ -1,6 +1,7 @@
 package io.intervalkv.server.restart;
 
 import io.intervalkv.protocol.cluster.Endpoints;
+import io.intervalkv.raft.FollowerStatus;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.raft.RaftRole;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,13 +116,30 @@ final class ReplicaCheck {
     return new ReplicaReport(
         shardId,
         isKnownToLackData(),
-        raft.getRole() == RaftRole.LEADER,
+        isLeadingWithQuorum(),
         listOtherMembers().stream()
             .filter(raft.getMembership().voters()::contains)
-            .allMatch(voterId -> witnesses.apply(voterId).peer.isResponsive()),
+            .allMatch(voterId -> witnesses.apply(voterId).peer.canJoinQuorum()),
         raft.getLastPosition(),
         raft.getMembership(),
         raft.getCommitIndex());
+  }
+
+  /** A voter whose log stalls answers heartbeats, so a leader may be unable to admit another. */
+  private boolean isLeadingWithQuorum() {
+    if (raft.getRole() != RaftRole.LEADER) {
+      return false;
+    }
+    List<FollowerStatus> followers = raft.getFollowerStatuses();
+    Predicate<FollowerStatus> isStalled =
+        follower -> witnesses.apply(follower.memberId()).peer.isLogStalled();
+    List<Integer> absentIds =
+        followers.stream()
+            .filter(isStalled.or(follower -> follower.isRecovering() || !follower.isResponsive()))
+            .map(FollowerStatus::memberId)
+            .toList();
+    return followers.stream().noneMatch(isStalled)
+        || raft.getMembership().isQuorum(voterId -> !absentIds.contains(voterId));
   }
 
   void tick(long nowNanos) {

@@ -47,8 +47,9 @@ final class Witness {
     this.peerPosition = peerPosition;
   }
 
+  /** A peer whose log stalls cannot vote, and so counts as unreachable. */
   Optional<ReplicaReport> findRecentReport(int shardId, long nowNanos) {
-    return report == null || nowNanos - reportNanos > MAX_REPORT_AGE_NANOS
+    return report == null || peer.isLogStalled() || nowNanos - reportNanos > MAX_REPORT_AGE_NANOS
         ? Optional.empty()
         : report.replicas().stream().filter(replica -> replica.shardId() == shardId).findFirst();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.message.IntentClaim;
 import io.intervalkv.protocol.message.PromiseStatus;
@@ -21,11 +22,14 @@ import io.intervalkv.server.statemachine.ReadVersions;
 import io.intervalkv.storage.state.RepairQuery;
 import io.intervalkv.storage.wal.DurablePosition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class PeerFrameTest {
+  private static final int FORMAT_VERSION = FormatRange.SUPPORTED.maxVersion();
+
   static List<PeerFrame> listFrames() {
     List<LogEntry> entries =
         List.of(
@@ -108,6 +112,7 @@ class PeerFrameTest {
     frames.add(new PeerFrame.TransferAck(7, true));
     frames.add(new PeerFrame.PortProbeFailure());
     frames.add(new PeerFrame.BlockedPortConfirmation());
+    frames.add(new PeerFrame.LogStall());
     frames.add(new PeerFrame.RepairStatus(7, -5, true, 6));
     frames.add(
         new PeerFrame.Handover(
@@ -125,7 +130,8 @@ class PeerFrameTest {
   @ParameterizedTest
   @MethodSource("listFrames")
   void decodesWhatItEncodes(PeerFrame frame) {
-    assertThat(PeerFrame.decode(new BinaryReader(frame.encodeToBytes())))
+    assertThat(
+            PeerFrame.decode(new BinaryReader(frame.encodeToBytes(FORMAT_VERSION), FORMAT_VERSION)))
         .usingRecursiveComparison()
         .isEqualTo(frame);
   }
@@ -133,8 +139,8 @@ class PeerFrameTest {
   @ParameterizedTest
   @MethodSource("listFrames")
   void rejectsTruncatedFrame(PeerFrame frame) {
-    byte[] bytes = frame.encodeToBytes();
-    assertThatThrownBy(() -> PeerFrame.decode(new BinaryReader(bytes, 0, bytes.length - 1)))
-        .isInstanceOf(MalformedDataException.class);
+    byte[] bytes = frame.encodeToBytes(FORMAT_VERSION);
+    BinaryReader reader = new BinaryReader(Arrays.copyOf(bytes, bytes.length - 1), FORMAT_VERSION);
+    assertThatThrownBy(() -> PeerFrame.decode(reader)).isInstanceOf(MalformedDataException.class);
   }
 }
