@@ -10,7 +10,7 @@ was created within 9 minutes of it. The shard refuses an id that is a minute old
 
 A check in the shard, of the read's age at the prepare, would not cover a suspension before the read, and needs a new field.
 
-**Test.** `IdempotencyTest.commitsNoSuspendedCallAfterTheFenceOfARepetitionHasExpired`, for both moments.
+**Tests.** `IdempotencyTest.commitsNoSuspendedCallAfterTheFenceOfARepetitionHasExpired` fails without the fix for a suspension before the read. A simulated pause also fires the timers, so `SuspendedCallTest` covers one during the body.
 
 **Cost.** Calls end after 9 minutes instead of 10. The first call of a session that was suspended for that long, or idle during a forward step of the cluster time by that much, is unsettled once.
 
