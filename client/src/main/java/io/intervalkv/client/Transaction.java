@@ -81,7 +81,8 @@ public interface Transaction extends ReadView {
 
   /**
    * Like {@link #put(Key, byte[], Duration)} with a cluster time, which may have passed. A row
-   * keeps its expiry if this gets its {@link VersionedValue#expiryTime}.
+   * keeps the rest of its TTL if this gets the {@link VersionedValue#expiryTime} that this
+   * transaction has read.
    */
   void putUntil(Key key, byte[] value, Instant expiryTime);
 

@@ -23,6 +23,7 @@ public final class TaggedValues {
   private static final byte TTL_TAG = 2;
   private static final byte EXPIRY_TIME_TAG = 3;
   private static final byte DIGEST_EXTENSION_TAG = 4;
+  private static final byte KEPT_EXPIRY_TAG = 5;
 
   /** About 100 years. */
   public static final long MAX_TTL_MICROS = TimeUnit.DAYS.toMicros(36_500);
@@ -53,6 +54,18 @@ public final class TaggedValues {
     return encodeWithHeader(EXPIRY_TIME_TAG, expiryMicros, value);
   }
 
+  /**
+   * Marks the result of {@link #encodeWithExpiryTime} as having the expiry of the row that it
+   * replaces, and so the rest of its TTL. Modifies {@code tagged}.
+   */
+  public static void markExpiryAsKept(byte[] tagged) {
+    tagged[0] = KEPT_EXPIRY_TAG;
+  }
+
+  public static boolean isExpiryKept(byte[] tagged) {
+    return isExpiring(tagged) && tagged[0] == KEPT_EXPIRY_TAG;
+  }
+
   /** Encodes the row of an idempotency key, with the part of its digest that format 6 lacks. */
   public static byte[] encodeWithDigestExtension(byte[] value, long extension) {
     return encodeWithHeader(DIGEST_EXTENSION_TAG, extension, value);
@@ -67,9 +80,7 @@ public final class TaggedValues {
 
   /** Returns whether 64 bits precede the byte string of {@code tagged}, which needs format 7. */
   public static boolean hasHeader(byte[] tagged) {
-    return tagged.length >= HEADER_BYTES
-        && tagged[0] >= TTL_TAG
-        && tagged[0] <= DIGEST_EXTENSION_TAG;
+    return tagged.length >= HEADER_BYTES && tagged[0] >= TTL_TAG && tagged[0] <= KEPT_EXPIRY_TAG;
   }
 
   private static byte[] encodeWithHeader(byte tag, long header, byte[] value) {
@@ -93,7 +104,7 @@ public final class TaggedValues {
   public static boolean isExpiring(byte @Nullable [] tagged) {
     return tagged != null
         && tagged.length >= HEADER_BYTES
-        && (tagged[0] == TTL_TAG || tagged[0] == EXPIRY_TIME_TAG);
+        && (tagged[0] == TTL_TAG || tagged[0] == EXPIRY_TIME_TAG || tagged[0] == KEPT_EXPIRY_TAG);
   }
 
   /**

@@ -103,10 +103,12 @@ class FeedTimeTest {
     while (changes.isEmpty()) {
       changes = readChanges(cursor);
     }
+    long version = changes.getFirst().version();
     SnapshotTransaction snapshot = reader.beginSnapshotTransaction();
-    cluster.waitForResult(snapshot.getAsync(nearKey));
+    CompletableFuture<?> firstRead = snapshot.getAsync(nearKey);
 
-    assertThat(snapshot.getVersion().orElseThrow()).isGreaterThan(changes.getFirst().version());
+    assertThat(commitWrite(reader, nearKey)).isGreaterThan(version);
+    cluster.waitForResult(firstRead);
     assertThat(cluster.waitForResult(snapshot.getAsync(farKey))).isPresent();
   }
 

@@ -1,5 +1,6 @@
 package io.intervalkv.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,12 +9,14 @@ import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.FeedCursor;
 import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
@@ -25,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowExpiryTest extends ScriptedClusterFixture {
   private static final Duration TTL = Duration.ofSeconds(20);
@@ -157,6 +162,61 @@ class RowExpiryTest extends ScriptedClusterFixture {
 
     assertExpiresAfter(
         ttl.minusNanos(cluster.getScheduler().getNowNanos() - startNanos), Duration.ofSeconds(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheRestOfATtlThroughUpdatesAfterAStepOfTheClusterTime(boolean isScan) {
+    Duration ttl = Duration.ofSeconds(90);
+    commitWrites(transaction -> transaction.put(key, VALUE, ttl));
+    long startNanos = cluster.getScheduler().getNowNanos();
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(3_600_000_000L));
+    advanceTime(Duration.ofSeconds(60));
+    assertThat(convertToTime(readRow(key).validThrough())).isAfter(readRow(key).expiryTime());
+
+    for (byte[] value : List.of(VALUE, new byte[Limits.MAX_VALUE_BYTES])) {
+      commitWrites(
+          update -> {
+            List<VersionedValue> rows =
+                isScan
+                    ? cluster.waitForResult(update.scanAsync(ScanQuery.of(key))).rows()
+                    : cluster.waitForResult(update.getAllVersionedAsync(List.of(key)));
+            update.putUntil(key, value, rows.getFirst().expiryTime());
+          });
+    }
+
+    assertExpiresAfter(ttl.minusNanos(cluster.getScheduler().getNowNanos() - startNanos));
+  }
+
+  @Test
+  void deletesARowThatWasWrittenTwiceWithOneExpiryTime() {
+    commitWrites(transaction -> transaction.put(key, VALUE));
+    Instant expiryTime = convertToTime(database.getSessionToken().version()).plus(TTL);
+    commitWrites(transaction -> transaction.putUntil(key, VALUE, expiryTime));
+    commitWrites(transaction -> transaction.putUntil(key, VALUE, expiryTime));
+
+    assertExpiresAfter(TTL.minusSeconds(1), MAX_DELAY.plusSeconds(1));
+  }
+
+  @Test
+  void deletesALaterRowInTimeWhileAnUndecidedVoteHoldsManyDueOnes() {
+    List<Key> heldKeys =
+        IntStream.range(0, 500)
+            .mapToObj(index -> key.withSort(("" + index).getBytes(UTF_8)))
+            .toList();
+    commitWrites(transaction -> heldKeys.forEach(each -> transaction.put(each, VALUE, MAX_DELAY)));
+    Transaction confirmation = database.beginTransaction();
+    heldKeys.forEach(each -> confirmation.put(each, VALUE));
+    confirmation.put(keys.getLast(), VALUE);
+    cluster
+        .getNetwork()
+        .holdFrames(frame -> frame.message() instanceof RequestFrame && frame.hasShard(2));
+    CompletableFuture<CommitResult> _ = confirmation.commitAsync();
+    advanceTime(Duration.ofSeconds(5));
+
+    commitWrites(transaction -> transaction.put(key, VALUE, Duration.ofSeconds(1)));
+
+    assertExpiresAfter(Duration.ofSeconds(1), MAX_DELAY.plusSeconds(1));
   }
 
   @Test

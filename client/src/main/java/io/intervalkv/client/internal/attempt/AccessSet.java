@@ -2,12 +2,14 @@ package io.intervalkv.client.internal.attempt;
 
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.VersionedValue;
 import io.intervalkv.client.internal.read.BufferedWrite;
 import io.intervalkv.protocol.CounterAdd;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -34,6 +36,9 @@ public final class AccessSet {
    */
   private @Nullable Map<Key, NavigableMap<byte[], KeyEntry>> writtenRows;
 
+  /** The expiry times of the stored rows that the application has seen; null while it has none. */
+  private @Nullable Map<Key, Instant> expiryTimesByKey;
+
   private @Nullable ScanRange firstScanRange;
   private int scanCount;
   private int pageCount;
@@ -49,7 +54,7 @@ public final class AccessSet {
   /** Registers a read of all the keys, or of none of them if that exceeds a limit. */
   public synchronized ReadCall addReads(List<Key> updateKeys, List<Key> plainKeys) {
     checkNotSealed();
-    ReadCall call = new ReadCall(updateKeys.size() + plainKeys.size(), updateKeys.size());
+    ReadCall call = new ReadCall(this, updateKeys.size() + plainKeys.size(), updateKeys.size());
     int oldKeyCount = entriesByKey.size();
     long oldSizeBytes = sizeBytes;
     try {
@@ -137,6 +142,28 @@ public final class AccessSet {
     if (oldWrite.isOverwrite() && overwrittenViolation == null) {
       overwrittenViolation = BufferedWrite.findViolation(key, oldWrite.value(), oldWrite.add());
     }
+  }
+
+  /** Records {@code rows}, whose reads the commit validates. */
+  void recordExpiryTimes(List<VersionedValue> rows) {
+    for (int index = 0; index < rows.size(); index++) {
+      Instant expiryTime = rows.get(index).expiryTime();
+      if (expiryTime != null) {
+        recordExpiryTime(rows.get(index).key(), expiryTime);
+      }
+    }
+  }
+
+  private synchronized void recordExpiryTime(Key key, Instant expiryTime) {
+    if (expiryTimesByKey == null) {
+      expiryTimesByKey = new HashMap<>();
+    }
+    expiryTimesByKey.put(key, expiryTime);
+  }
+
+  /** Returns whether a write of {@code key} can only replace a row with {@code expiryTime}. */
+  public synchronized boolean hasReadExpiryTime(Key key, Instant expiryTime) {
+    return expiryTimesByKey != null && expiryTime.equals(expiryTimesByKey.get(key));
   }
 
   public synchronized void addCounterAdd(Key key, CounterAdd add) {

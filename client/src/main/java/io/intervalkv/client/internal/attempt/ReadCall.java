@@ -20,14 +20,18 @@ public final class ReadCall extends PendingCall<List<VersionedValue>> {
   /** The transaction's own writes at the time of the call; null if it had none for these keys. */
   private @Nullable BufferedWrite @Nullable [] writes;
 
-  ReadCall(int keyCount, int updateKeyCount) {
+  /** Null if no application gets the result. */
+  private final @Nullable AccessSet accesses;
+
+  ReadCall(@Nullable AccessSet accesses, int keyCount, int updateKeyCount) {
+    this.accesses = accesses;
     this.entries = new KeyEntry[keyCount];
     this.updateKeyCount = updateKeyCount;
   }
 
   /** Returns a call that ignores the transaction's own writes. */
   public static ReadCall createStoredRead(List<KeyEntry> entries) {
-    ReadCall call = new ReadCall(entries.size(), 0);
+    ReadCall call = new ReadCall(null, entries.size(), 0);
     entries.toArray(call.entries);
     return call;
   }
@@ -70,6 +74,9 @@ public final class ReadCall extends PendingCall<List<VersionedValue>> {
     }
     for (int index = 0; index < entries.length; index++) {
       entries[index].isObserved |= isStoredValueNeeded(index);
+    }
+    if (accesses != null) {
+      accesses.recordExpiryTimes(values);
     }
     return values;
   }

@@ -185,6 +185,7 @@ public final class ScanCall extends PendingCall<ScanPage> {
     observedRows = listVersions(rangeResult);
     coveredRange = rangeResult.getCoveredPart(requestedRange, query.isReverse());
     ScanPage page = rangeResult.createPage(query, ownWrites, this::isDeleted);
+    accesses.recordExpiryTimes(page.rows());
     returnedRange =
         page.continuation().isPresent() && page.rows().size() == query.limit()
             ? query

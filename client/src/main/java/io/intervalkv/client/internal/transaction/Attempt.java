@@ -201,7 +201,11 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
   public void putUntil(Key key, byte[] value, Instant expiryTime) {
     checkWritable(key);
     checkValue(value);
-    accesses.addOverwrite(key, Values.encodeWithExpiryTime(value, expiryTime));
+    byte[] tagged = Values.encodeWithExpiryTime(value, expiryTime);
+    if (accesses.hasReadExpiryTime(key, expiryTime)) {
+      TaggedValues.markExpiryAsKept(tagged);
+    }
+    accesses.addOverwrite(key, tagged);
     hasExpiringWrite = true;
   }
 

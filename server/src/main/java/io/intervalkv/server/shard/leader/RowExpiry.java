@@ -2,7 +2,9 @@ package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ScanRange;
+import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.message.KeyAccess;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
@@ -20,7 +22,10 @@ import io.intervalkv.storage.state.ShardState;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the rows whose TTL has passed on both the cluster time and the elapsed time, so that no
@@ -141,65 +146,99 @@ final class RowExpiry {
       callback.run();
       return;
     }
-    store.readRows(
-        entries.stream().map(entry -> new RowQuery(entry.key(), Long.MAX_VALUE)).toList(),
-        /* maxValueBytes= */ 0,
-        /* maxTotalBytes= */ 0,
-        rows -> runInTerm(() -> expireCurrentRows(entries, rows, callback)));
+    new Deletion(callback).loadRows(entries, /* maxValueBytes= */ 0);
   }
 
-  private void expireCurrentRows(
-      List<ExpiryEntry> entries, List<StoredRow> rows, Runnable callback) {
-    List<ExpiryEntry> currentEntries = new ArrayList<>();
-    List<ExpiryEntry> doneEntries = new ArrayList<>();
-    for (int row = 0; row < rows.size(); row++) {
-      ExpiryEntry entry = entries.get(row);
-      (rows.get(row).version() == entry.version() ? currentEntries : doneEntries).add(entry);
-    }
-    deleteRows(
-        currentEntries,
-        doneEntries,
-        () ->
-            log.appendCommand(
-                    new ShardCommand.RemoveExpiries(
-                        doneEntries.stream().map(ExpiryEntry::position).toList()))
-                .runAfterApplied(() -> runInTerm(callback)));
-  }
+  /** Deletes the rows of one page of due entries. */
+  private final class Deletion {
+    /** The entries that apply to the present row of their key, with the version of that row. */
+    private final Map<Key, ExpiryEntry> currentEntries = new LinkedHashMap<>();
 
-  /**
-   * Adds the entries of the deleted rows to {@code doneEntries}. After a conflict it divides the
-   * transaction, so that a key which stays held delays no other.
-   */
-  private void deleteRows(
-      List<ExpiryEntry> entries, List<ExpiryEntry> doneEntries, Runnable callback) {
-    if (entries.isEmpty()) {
-      callback.run();
-      return;
+    private final List<ExpiryEntry> doneEntries = new ArrayList<>();
+    private final Runnable callback;
+    private int pendingCount;
+
+    Deletion(Runnable callback) {
+      this.callback = callback;
     }
-    deleter.deleteRows(
-        entries.stream()
-            .map(entry -> new KeyAccess(entry.key(), entry.version(), true, null))
-            .toList(),
-        loopContext.getClusterMicros(),
-        // With this age, the intents of later transactions cannot keep a row alive.
-        /* startMicros= */ entries.getFirst().expiryMicros(),
-        decision -> {
-          if (decision instanceof ParticipantState.Committed) {
-            loopContext.countEvent("row_expiries");
-            doneEntries.addAll(entries);
-            runInTerm(callback);
-          } else if (decision == null || entries.size() == 1) {
-            retainEntry(entries.getFirst().position().dueMicros());
-            runInTerm(callback);
-          } else {
-            List<ExpiryEntry> first = entries.subList(0, entries.size() / 2);
-            List<ExpiryEntry> second = entries.subList(first.size(), entries.size());
-            runInTerm(
-                () ->
-                    deleteRows(
-                        first, doneEntries, () -> deleteRows(second, doneEntries, callback)));
+
+    /** Only a row that was written again needs its value, which may have kept the expiry time. */
+    void loadRows(List<ExpiryEntry> entries, int maxValueBytes) {
+      store.readRows(
+          entries.stream().map(entry -> new RowQuery(entry.key(), Long.MAX_VALUE)).toList(),
+          maxValueBytes,
+          /* maxTotalBytes= */ maxValueBytes,
+          rows -> runInTerm(() -> compareRows(entries, rows)));
+    }
+
+    private void compareRows(List<ExpiryEntry> entries, List<StoredRow> rows) {
+      List<ExpiryEntry> unloadedEntries = new ArrayList<>();
+      for (int index = 0; index < rows.size(); index++) {
+        ExpiryEntry entry = entries.get(index);
+        StoredRow row = rows.get(index);
+        byte[] value = row.value();
+        if (row.version() == entry.version()
+            || (value != null
+                && TaggedValues.isExpiring(value)
+                && TaggedValues.decodeExpiry(value) == entry.expiryMicros())) {
+          ExpiryEntry current =
+              new ExpiryEntry(entry.position(), entry.key(), row.version(), entry.expiryMicros());
+          if (currentEntries.putIfAbsent(entry.key(), current) != null) {
+            retainEntry(entry.position().dueMicros());
           }
-        });
+        } else if (row.isAbsent() || value != null) {
+          doneEntries.add(entry);
+        } else {
+          unloadedEntries.add(entry);
+        }
+      }
+      if (!unloadedEntries.isEmpty()) {
+        loadRows(unloadedEntries, TaggedValues.MAX_TAGGED_BYTES);
+      } else if (currentEntries.isEmpty()) {
+        removeDoneEntries();
+      } else {
+        pendingCount = 1;
+        deleteRows(List.copyOf(currentEntries.values()));
+      }
+    }
+
+    /**
+     * After a conflict this divides the transaction, and runs both halves at once, so that keys
+     * which stay held delay no other.
+     */
+    private void deleteRows(List<ExpiryEntry> entries) {
+      deleter.deleteRows(
+          entries.stream()
+              .map(entry -> new KeyAccess(entry.key(), entry.version(), true, null))
+              .toList(),
+          loopContext.getClusterMicros(),
+          // With this age, the intents of later transactions cannot keep a row alive.
+          /* startMicros= */ entries.getFirst().expiryMicros(),
+          decision -> runInTerm(() -> handleDecision(entries, decision)));
+    }
+
+    private void handleDecision(List<ExpiryEntry> entries, @Nullable Decision decision) {
+      if (decision instanceof ParticipantState.Committed) {
+        loopContext.countEvent("row_expiries");
+        doneEntries.addAll(entries);
+      } else if (decision == null || entries.size() == 1) {
+        entries.forEach(entry -> retainEntry(entry.position().dueMicros()));
+      } else {
+        pendingCount += 2;
+        deleteRows(entries.subList(0, entries.size() / 2));
+        deleteRows(entries.subList(entries.size() / 2, entries.size()));
+      }
+      if (--pendingCount == 0) {
+        removeDoneEntries();
+      }
+    }
+
+    private void removeDoneEntries() {
+      log.appendCommand(
+              new ShardCommand.RemoveExpiries(
+                  doneEntries.stream().map(ExpiryEntry::position).toList()))
+          .runAfterApplied(() -> runInTerm(callback));
+    }
   }
 
   /** Leaves the stack of the store or of the reply, and drops {@code task} after the term. */

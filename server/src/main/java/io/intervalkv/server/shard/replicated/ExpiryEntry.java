@@ -7,7 +7,8 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 
 /**
- * One version of a row that has a TTL. It is the value of a row of the {@link ExpiryIndex}.
+ * One version of a row that has a TTL, and the later ones with the same expiry time. It is the
+ * value of a row of the {@link ExpiryIndex}.
  *
  * @param expiryMicros the cluster time before which the row must stay
  */

@@ -49,7 +49,8 @@ public final class ExpiryIndex {
   }
 
   /**
-   * Adds those of {@code writes} that have an expiry time.
+   * Adds those of {@code writes} that have a new expiry time. For a kept one, the entry of the
+   * replaced row applies, whose due time no step of the cluster time has changed.
    *
    * @param elapsedMicros the elapsed time at the cluster time {@code nowMicros}
    */
@@ -57,7 +58,7 @@ public final class ExpiryIndex {
       List<ShardCommand.PendingWrite> writes, long version, long elapsedMicros, long nowMicros) {
     for (ShardCommand.PendingWrite write : writes) {
       byte[] value = write.value();
-      if (value != null && TaggedValues.isExpiring(value)) {
+      if (value != null && TaggedValues.isExpiring(value) && !TaggedValues.isExpiryKept(value)) {
         long expiryMicros = TaggedValues.decodeExpiry(value);
         long dueMicros = elapsedMicros + Math.max(0, expiryMicros - nowMicros) + MARGIN_MICROS;
         ExpiryEntry.Position position = new ExpiryEntry.Position(dueMicros, nextSequence++);
