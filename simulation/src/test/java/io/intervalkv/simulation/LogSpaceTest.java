@@ -8,10 +8,12 @@ import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.memory.InMemoryDirectory;
 import io.intervalkv.storage.memory.MemoryEngine;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class LogSpaceTest extends ScriptedClusterFixture {
@@ -62,6 +64,25 @@ class LogSpaceTest extends ScriptedClusterFixture {
     assertThat(measureBytes(log)).isGreaterThan(256 << 10);
     new ReplicaComparator(cluster).waitForConvergence();
     assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
+  }
+
+  /** Without a flush, the log would grow beyond the 256 KiB that it otherwise retains. */
+  @Test
+  void flushesEachSegmentOnAnAlmostFullDisk() {
+    SimulatedNode node = cluster.getNodes().getFirst();
+    node.getDisk().engines().getFirst().setDiskSpace(new DiskSpace(80L << 20, 1L << 30));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+    SplittableRandom random = new SplittableRandom(1);
+
+    for (int index = 0; index < 200; index++) {
+      byte[] value = new byte[4_000];
+      random.nextBytes(value);
+      Transaction transaction = database.beginTransaction();
+      transaction.put(keys.getLast(), value);
+      cluster.waitForResult(transaction.commitAsync());
+      cluster.getScheduler().advanceTime(Duration.ofMillis(50));
+      assertThat(measureBytes(node.getDisk().logDirectories().getFirst())).isLessThan(300 << 10);
+    }
   }
 
   private void writeValues() {

@@ -23,8 +23,10 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.storage.engine.DiskSpace;
+import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.memory.InMemoryDirectory;
+import io.intervalkv.storage.memory.MemoryEngine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -171,6 +173,22 @@ class SlowRepairTest {
 
     cluster.waitUntil("the admission", complete::isRecovered);
     writeValue(new byte[1]);
+  }
+
+  @Test
+  void discardsTheUnrepairedRowsOfAReplicaThatLacksSpace() {
+    writeFiller();
+    advanceSeconds(11);
+    MemoryEngine engine = incomplete.getDisk().engines().getFirst();
+    assertThat(engine.listKeys(KeySpace.ROWS)).isNotEmpty();
+
+    setFreeBytes(0);
+    cluster.waitUntil("the deletion", () -> engine.listKeys(KeySpace.ROWS).isEmpty());
+
+    setFreeBytes(1L << 40);
+    rangeQueries.remove();
+    cluster.waitUntilHealthy();
+    new ReplicaComparator(cluster).waitForConvergence();
   }
 
   private void assertRecoveryWithout(SimulatedNode lost) {

@@ -28,6 +28,7 @@ import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.server.peer.PeerMonitor;
 import io.intervalkv.server.peer.TickTimer;
 import io.intervalkv.server.replica.CopySpaceBudget;
+import io.intervalkv.server.replica.RepairMemory;
 import io.intervalkv.server.replica.RepairPacer;
 import io.intervalkv.server.replica.ReplicaDriver;
 import io.intervalkv.server.replica.ReplicaEnvironment;
@@ -66,6 +67,7 @@ final class LoopRuntime
   private final Arbiter arbiter;
   private final ShardRouter router;
   private final RepairPacer repairPacer;
+  private final RepairMemory repairMemory;
   private final CopySpaceBudget copySpaceBudget = new CopySpaceBudget();
   private final HostedReplicas hostedReplicas;
   private final List<ReplicaDriver> replicas;
@@ -135,6 +137,7 @@ final class LoopRuntime
     peerMonitor.setVoteBudgetBytes(tuning.requestLimits().maxUnansweredBytes());
     this.repairPacer =
         new RepairPacer(tuning.repair(), tuning.membership().snapshotBytesPerSecond());
+    this.repairMemory = new RepairMemory(tuning.repair());
     this.hostedReplicas =
         new HostedReplicas(
             this, tuning, cluster.founding().map(), storage, resources.admissionHistories());
@@ -222,7 +225,9 @@ final class LoopRuntime
 
     damageMonitor.tick(nowNanos);
     storage.flushIfRequired(
-        nowNanos, shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
+        nowNanos,
+        copySpaceBudget.isLogSpaceLow(),
+        shardId -> Objects.requireNonNull(findReplica(shardId)).findRetainedIndex());
   }
 
   /**
@@ -435,6 +440,11 @@ final class LoopRuntime
   @Override
   public RepairPacer getRepairPacer() {
     return repairPacer;
+  }
+
+  @Override
+  public RepairMemory getRepairMemory() {
+    return repairMemory;
   }
 
   @Override

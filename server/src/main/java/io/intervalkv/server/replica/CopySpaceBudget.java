@@ -38,6 +38,16 @@ public final class CopySpaceBudget {
     return budget.computeLoopBytes(use) >= reservedBytes;
   }
 
+  /** Returns whether the repair of a voter would have to wait for space. */
+  boolean isRepairBlocked() {
+    return !hasSpace(DiskBudget.Use.REPAIR);
+  }
+
+  /** Returns whether the log must release all that it can, before writes or repairs wait. */
+  public boolean isLogSpaceLow() {
+    return isRepairBlocked() || !hasSpace(DiskBudget.Use.UNSECURED_LOG);
+  }
+
   /** Reserves {@code sizeBytes} for the repair of a voter, in place of its last reservation. */
   void reserveForRepair(int shardId, long sizeBytes) {
     Long previousBytes =

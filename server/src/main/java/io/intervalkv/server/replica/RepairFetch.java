@@ -7,6 +7,7 @@ import io.intervalkv.server.peer.PeerFrame.RepairData;
 import io.intervalkv.server.peer.PeerFrame.RepairRequest;
 import io.intervalkv.server.peer.PeerFrame.RepairStatus;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +48,22 @@ final class RepairFetch {
     return source;
   }
 
-  void handleData(Peer sender, RepairData data, long nowNanos) {
-    if (isFromSource(sender, data.queryId())
-        && !hasLastChunk
-        && data.chunkNumber() == receivedCount) {
+  /**
+   * @param hasMemory tells whether the chunk may be kept. If not, the answer ends before it.
+   */
+  void handleData(Peer sender, RepairData data, BooleanSupplier hasMemory, long nowNanos) {
+    if (!isFromSource(sender, data.queryId())
+        || hasLastChunk
+        || data.chunkNumber() != receivedCount) {
+      return;
+    }
+    if (hasMemory.getAsBoolean()) {
       receivedCount++;
       hasLastChunk = data.isLast();
       lastFrameNanos = nowNanos;
       receivedChunks.add(data);
+    } else {
+      hasLastChunk = true;
     }
   }
 

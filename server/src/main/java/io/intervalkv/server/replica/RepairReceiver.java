@@ -79,6 +79,14 @@ final class RepairReceiver {
 
   private long receivedBytes;
 
+  /** The size of the largest chunk of the latest step, which the next step expects. */
+  private int maxChunkBytes;
+
+  /** When a repair that lacks space gives up its unrepaired rows, or {@link Long#MAX_VALUE}. */
+  private long discardNanos = Long.MAX_VALUE;
+
+  private boolean hasDiscardedRows;
+
   RepairReceiver(
       ReplicaEnvironment environment,
       RepairSettings settings,
@@ -102,10 +110,20 @@ final class RepairReceiver {
 
   void handleData(Peer sender, RepairData data) {
     if (step != null && step.fetch != null) {
-      step.fetch.handleData(sender, data, getNanos());
-      reserveSpace(data.replicaBytes());
+      // The snapshot holds what the state machine keeps in memory anyway.
+      boolean isSnapshot = step.snapshotTerm != 0;
+      step.fetch.handleData(sender, data, () -> isSnapshot || reserveMemory(data), getNanos());
+      if (!isSnapshot) {
+        // The install may be refused, and nothing would then end the reservation.
+        reserveSpace(data.replicaBytes());
+      }
       advanceRepair();
     }
+  }
+
+  private boolean reserveMemory(RepairData chunk) {
+    maxChunkBytes = Math.max(maxChunkBytes, chunk.data().length);
+    return environment.getRepairMemory().tryReserveWindow(shardId, chunk.data().length);
   }
 
   /** Stale rows count toward the size of this replica, so some space is reserved in any case. */
@@ -161,6 +179,7 @@ final class RepairReceiver {
       state.getRepair().finishStep();
     }
     step = null;
+    environment.getRepairMemory().releaseWindow(shardId);
   }
 
   /** Returns whether a copy may start. Only that of a move's target is optional. */
@@ -183,10 +202,12 @@ final class RepairReceiver {
   }
 
   private void startRangeStep() {
+    discardRowsIfBlocked();
     Peer source = hasSpaceForChunk() ? selectSource() : null;
-    if (source == null) {
+    if (source == null || !environment.getRepairMemory().tryReserveWindow(shardId, maxChunkBytes)) {
       return;
     }
+    maxChunkBytes = 0;
     rangeStepCount++;
     Step newStep = new Step(0);
     step = newStep;
@@ -199,6 +220,24 @@ final class RepairReceiver {
                 sendQuery(newStep, source, query);
               }
             });
+  }
+
+  /**
+   * The rows that the repair has yet to reach may be stale, and occupy the space that it waits for.
+   * Without them it needs only the size of the source's rows, but must receive all of those.
+   */
+  private void discardRowsIfBlocked() {
+    if (hasDiscardedRows || !spaceBudget.isRepairBlocked()) {
+      discardNanos = Long.MAX_VALUE;
+    } else if (discardNanos == Long.MAX_VALUE) {
+      discardNanos = getNanos() + settings.silenceTimeout().toNanos();
+    } else if (getNanos() >= discardNanos) {
+      hasDiscardedRows = true;
+      environment.countEvent("repair_row_discards");
+      LOGGER.warn(
+          "The repair of shard {} deletes its unrepaired rows, to free disk space", shardId);
+      state.getRepair().discardUnrepairedRows();
+    }
   }
 
   /**
@@ -268,7 +307,6 @@ final class RepairReceiver {
     }
   }
 
-  /** The snapshot holds what the state machine keeps in memory anyway. */
   private void collectSnapshot(Step current, RepairFetch fetch) {
     for (RepairData chunk; (chunk = fetch.pollChunk(Long.MAX_VALUE)) != null; ) {
       current.snapshotChunks.add(chunk.data());
@@ -297,6 +335,8 @@ final class RepairReceiver {
             return;
           }
           isRepairing = true;
+          hasDiscardedRows = false;
+          discardNanos = Long.MAX_VALUE;
           listener.onSnapshotInstalled(position, image);
           raft.finishSnapshotInstall();
           advanceRepair();
@@ -338,7 +378,7 @@ final class RepairReceiver {
       raft.suspendStateMachine();
       return admitCopy();
     }
-    if (!spaceBudget.hasSpace(DiskBudget.Use.REPAIR)) {
+    if (spaceBudget.isRepairBlocked()) {
       logSpaceShortage();
       return false;
     }

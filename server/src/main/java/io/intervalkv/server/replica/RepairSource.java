@@ -135,14 +135,22 @@ final class RepairSource {
 
   /** Ends all answers, because the state is damaged or deleted. */
   void closeAnswers() {
-    streamsByMemberId.values().forEach(RepairSource::closeAnswer);
+    streamsByMemberId.values().forEach(this::closeAnswer);
   }
 
-  private static void closeAnswer(Stream stream) {
+  private void closeAnswer(Stream stream) {
     Answer answer = stream.answer;
     stream.answer = null;
     if (answer != null && answer.reader != null) {
+      finishRead(answer);
       answer.reader.close();
+    }
+  }
+
+  private void finishRead(Answer answer) {
+    if (answer.isReading) {
+      answer.isReading = false;
+      environment.getRepairMemory().finishRead();
     }
   }
 
@@ -158,7 +166,8 @@ final class RepairSource {
         && answer.sentCount - answer.writtenCount < settings.windowChunkCount()
         && stream.receiver.canSendBulkData()
         // The receiver stores no entry without its snapshot, so that is not paced.
-        && (answer.request.query().isSnapshotQuery() || getNanos() >= stream.nextChunkNanos)) {
+        && (answer.request.query().isSnapshotQuery() || getNanos() >= stream.nextChunkNanos)
+        && environment.getRepairMemory().tryStartRead()) {
       answer.isReading = true;
       reader.readChunk(settings.chunkBytes(), chunk -> sendChunk(stream, answer, reader, chunk));
     }
@@ -212,7 +221,7 @@ final class RepairSource {
         Math.max(
             stream.limit.reserveBytes(costBytes, nowNanos),
             environment.getRepairPacer().getSendLimit().reserveBytes(costBytes, nowNanos));
-    answer.isReading = false;
+    finishRead(answer);
     if (isLast) {
       closeAnswer(stream);
     } else {

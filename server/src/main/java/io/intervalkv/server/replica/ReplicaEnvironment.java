@@ -17,6 +17,8 @@ public interface ReplicaEnvironment extends LoopContext {
 
   RepairPacer getRepairPacer();
 
+  RepairMemory getRepairMemory();
+
   CopySpaceBudget getCopySpaceBudget();
 
   StateMachine createStateMachine(ShardInfo shard, ShardState state, ShardState.MemoryImage image);

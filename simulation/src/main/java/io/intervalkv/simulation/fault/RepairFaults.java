@@ -17,6 +17,7 @@ import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.storage.file.StorageFile;
 import io.intervalkv.storage.memory.InMemoryDirectory;
+import io.intervalkv.storage.memory.MemoryEngine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,14 +26,16 @@ import java.util.random.RandomGenerator;
 
 /**
  * Overlaps a slow repair with an outage. A minority of one shard is absent until it needs
- * snapshots, and its repairs then stall. Meanwhile a second minority is absent, and a remaining
- * member is drained, gets a new neighbor or more loops, or has its log damaged.
+ * snapshots, and its repairs then stall, sometimes on a full disk. Meanwhile a second minority is
+ * absent, and a remaining member is drained, gets a new neighbor or more loops, or has its log
+ * damaged.
  */
 final class RepairFaults {
   private static final int MAX_NODE_COUNT = 9;
   private static final int MAX_LOOP_COUNT = 4;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final double LOW_SPACE_PROBABILITY = 0.2;
   private static final int MAX_POLL_COUNT = 50;
 
   private enum Kind {
@@ -93,6 +96,12 @@ final class RepairFaults {
     Duration outage = drawDuration(random, 1500, 4000);
     Duration stall = outage.plus(POLL_INTERVAL.multipliedBy(2 * MAX_POLL_COUNT));
     repairs.scheduleRepair(stall, rangeQueries::remove);
+    if (Draws.drawChance(random, LOW_SPACE_PROBABILITY)) {
+      List<MemoryEngine> engines = List.copyOf(members.getFirst().getDisk().engines());
+      FaultInjector.setFreeBytes(engines, 0);
+      repairs.scheduleRepair(
+          stall, () -> FaultInjector.setFreeBytes(engines, FaultInjector.DISK_BYTES / 2));
+    }
     repairs.scheduleFault(stall.plusMillis(500), this::startOverlap);
     startOutageAfterInstall(shardId, members, outage, MAX_POLL_COUNT);
   }

@@ -17,13 +17,13 @@ public record DiskBudget(DiskSpace space, int loopCount, long writtenBytesPerSec
     LOG,
     /** A compaction that returns the space of deleted rows. */
     COLLECTION,
-    /** Any other compaction, and the log segments that only lagging members need. */
+    /** Any other compaction. */
     COMPACTION,
     /** The repair of a voter, and the copy of a damaged database. */
     REPAIR,
     /** Superseded versions that are more than a few seconds old. */
     VERSIONS,
-    /** The entries that only a quorum with an incomplete replica holds. */
+    /** The entries that only a quorum with an incomplete replica holds, and any spare segments. */
     UNSECURED_LOG,
     /** The versions of pinned snapshots. Its floor is the <em>reserve</em>. */
     PINS,

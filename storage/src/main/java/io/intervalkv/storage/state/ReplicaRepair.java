@@ -89,6 +89,14 @@ public final class ReplicaRepair {
     collectionScheduler.resumeSteps();
   }
 
+  /**
+   * Deletes the rows that no step has reached, which the later steps then receive like missing
+   * ones. No step may be running.
+   */
+  public void discardUnrepairedRows() {
+    store.submitDeletion(replica, replica.getStorage()::deleteUnrepairedRows, () -> {});
+  }
+
   private void recordWrite(boolean isLast) {
     unflushedCount++;
     if (isLast) {

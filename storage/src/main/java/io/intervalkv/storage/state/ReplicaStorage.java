@@ -231,6 +231,26 @@ final class ReplicaStorage {
     return repairProgress.isComplete();
   }
 
+  /** See {@link ReplicaRepair#discardUnrepairedRows}. */
+  void deleteUnrepairedRows() {
+    if (repairProgress.isComplete()) {
+      return;
+    }
+    byte[] nextKey =
+        repairProgress.phase() == RepairProgress.Phase.ROWS
+            ? repairProgress.nextKey()
+            : new byte[0];
+    EngineBatch batch = new EngineBatch();
+    for (KeyRange range : keys.findAllRanges(engine)) {
+      if (range.keySpace() == KeySpace.ROWS
+          && Arrays.compareUnsigned(nextKey, range.endKey()) < 0) {
+        byte[] startKey = range.contains(KeySpace.ROWS, nextKey) ? nextKey : range.startKey();
+        new KeyRange(KeySpace.ROWS, startKey, range.endKey()).addDeletion(batch);
+      }
+    }
+    engine.write(batch);
+  }
+
   /** Deletes everything but the position, so that the replica needs a snapshot. */
   void deleteData() {
     markDataLost(null);

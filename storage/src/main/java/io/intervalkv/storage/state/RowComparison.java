@@ -5,7 +5,6 @@ import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.storage.engine.EngineReader;
 import io.intervalkv.storage.engine.KeySpace;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,21 +18,44 @@ import org.jspecify.annotations.Nullable;
  * much as the receiver had, so it lacks a listed version only if that is garbage.
  */
 final class RowComparison implements ChunkSource {
-  /** A list also ends after it has scanned this multiple of its target size. */
+  /**
+   * A list also ends once its scanned entries, or its whole keys, have this multiple of its size.
+   */
   private static final int MAX_LIST_SCAN_FACTOR = 64;
 
   private static final byte[] DELETION = {};
 
   private final ReplicaKeys keys;
   private final byte[] endKey;
-  private final ArrayDeque<byte[]> listedKeys;
+  private final KeyRange range;
+
+  /** Stays compressed, since the whole keys can be hundreds of times as large. */
+  private final BinaryReader list;
+
+  /** The next key of {@link #list}, or null after the last one. */
+  private byte @Nullable [] listedKey;
+
   private byte[] nextKey;
 
-  private RowComparison(ReplicaKeys keys, KeyRange range, ArrayDeque<byte[]> listedKeys) {
+  private RowComparison(ReplicaKeys keys, KeyRange range, BinaryReader list) {
     this.keys = keys;
     this.nextKey = range.startKey();
     this.endKey = range.endKey();
-    this.listedKeys = listedKeys;
+    this.range = range;
+    this.list = list;
+    readListedKey();
+  }
+
+  private void readListedKey() {
+    if (!list.hasRemaining()) {
+      listedKey = null;
+      return;
+    }
+    byte[] previousKey = Objects.requireNonNullElse(listedKey, range.startKey());
+    listedKey = KeyCompression.readKey(previousKey, range, listedKey == null, list);
+    if (!keys.isRowKey(listedKey)) {
+      throw new MalformedDataException("a query lists a row that is invalid for " + keys);
+    }
   }
 
   /** Lists the receiver's versions from {@code startKey} on, in about {@code targetBytes}. */
@@ -47,13 +69,16 @@ final class RowComparison implements ChunkSource {
     try (VersionCursor cursor = new VersionCursor(snapshot, keys, startKey, RowFormat.END_KEY)) {
       cursor.seekStart();
       byte[] previousKey = startKey;
+      long keyBytes = 0;
       VersionCursor.Row row;
       while ((row = cursor.peekRow()) != null
           && (list.getSize() == 0
               || (list.getSize() < targetBytes
-                  && cursor.getScannedBytes() < (long) MAX_LIST_SCAN_FACTOR * targetBytes))) {
+                  && Math.max(cursor.getScannedBytes(), keyBytes)
+                      < (long) MAX_LIST_SCAN_FACTOR * targetBytes))) {
         KeyCompression.writeKey(previousKey, row.rowKey, list);
         previousKey = row.rowKey;
+        keyBytes += row.rowKey.length;
         cursor.skipRow();
       }
       writer.writeEnum(QueryType.ROWS);
@@ -65,14 +90,13 @@ final class RowComparison implements ChunkSource {
 
   static RowComparison decodeQuery(BinaryReader reader, ReplicaKeys keys) {
     KeyRange range = keys.checkRepairRange(KeySpace.ROWS, reader.readBytes(), reader.readBytes());
-    ArrayDeque<byte[]> listedKeys = new ArrayDeque<>();
-    for (byte[] key = range.startKey(); reader.hasRemaining(); listedKeys.add(key)) {
-      key = KeyCompression.readKey(key, range, listedKeys.isEmpty(), reader);
-      if (!keys.isRowKey(key)) {
-        throw new MalformedDataException("a query lists a row that is invalid for " + keys);
-      }
+    RowComparison comparison = new RowComparison(keys, range, reader.duplicate());
+    // An invalid list fails here, and not in the middle of the answer.
+    RowComparison validation = new RowComparison(keys, range, reader);
+    while (validation.listedKey != null) {
+      validation.readListedKey();
     }
-    return new RowComparison(keys, range, listedKeys);
+    return comparison;
   }
 
   @Override
@@ -105,17 +129,15 @@ final class RowComparison implements ChunkSource {
   /** Returns the lowest remaining row key of either replica, or {@link #endKey}. */
   private byte[] findNextKey(VersionCursor cursor) {
     VersionCursor.Row row = cursor.peekRow();
-    byte[] listedKey = Objects.requireNonNullElse(listedKeys.peekFirst(), endKey);
-    return row != null && Arrays.compareUnsigned(row.rowKey, listedKey) < 0
-        ? row.rowKey
-        : listedKey;
+    byte[] otherKey = Objects.requireNonNullElse(listedKey, endKey);
+    return row != null && Arrays.compareUnsigned(row.rowKey, otherKey) < 0 ? row.rowKey : otherKey;
   }
 
   /** Passes {@code rowKey} on both sides, and returns their difference, if any. */
   private RepairChunk.@Nullable Difference compareVersion(byte[] rowKey, VersionCursor cursor) {
-    boolean isListed = Arrays.equals(listedKeys.peekFirst(), rowKey);
+    boolean isListed = Arrays.equals(listedKey, rowKey);
     if (isListed) {
-      listedKeys.removeFirst();
+      readListedKey();
     }
     VersionCursor.Row row = cursor.peekRow();
     if (row != null && Arrays.equals(row.rowKey, rowKey)) {

@@ -56,6 +56,47 @@ class ReplicaRepairTest {
   }
 
   @Test
+  void boundsAListByTheSizeOfItsWholeKeys() {
+    for (ReplicaState replica : List.of(source, target)) {
+      for (int version = 1; version <= 6000; version++) {
+        replica.putRow(Key.of("k".repeat(4000)), version, new byte[] {(byte) version}, version - 1);
+      }
+      writeEntry(replica);
+    }
+
+    // The keys have 23 MiB, and a list ends at 8 MiB.
+    List<byte[]> chunks = readRowChunks();
+
+    RepairChunk lastChunk = RepairChunk.decode(chunks.getLast(), target.getKeys());
+    assertThat(RowFormat.isValidRowKey(lastChunk.endKey())).isTrue();
+    assertThat(RowFormat.getVersion(lastChunk.endKey())).isBetween(3800L, 4000L);
+    target.getRepair().finishStep();
+    steps.finishRepair();
+    assertThat(computeChecksum(target)).isEqualTo(computeChecksum(source));
+  }
+
+  @Test
+  void receivesTheRowsThatItHasDiscarded() {
+    for (ReplicaState replica : List.of(source, target)) {
+      for (int index = 0; index < KEY_COUNT; index++) {
+        replica.putRow(Key.of("key" + index), 1, new byte[VALUE_BYTES], 0);
+      }
+      writeEntry(replica);
+    }
+    readRowChunks();
+    target.getRepair().finishStep();
+    steps.writeChunk(steps.readChunks(steps.startStep(), /* chunkBytes= */ 100).getFirst());
+    target.getRepair().finishStep();
+
+    target.getRepair().discardUnrepairedRows();
+    runtime.runUntilIdle();
+
+    assertThat(targetEngine.listKeys(KeySpace.LARGE_ROWS)).hasSizeBetween(1, KEY_COUNT / 2);
+    steps.finishRepair();
+    assertThat(computeChecksum(target)).isEqualTo(computeChecksum(source));
+  }
+
+  @Test
   void resumesAfterARestart() {
     for (int index = 0; index < KEY_COUNT; index++) {
       source.putRow(Key.of("key" + index), 1, new byte[VALUE_BYTES], 0);

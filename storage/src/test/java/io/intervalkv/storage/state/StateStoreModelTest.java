@@ -245,6 +245,9 @@ class StateStoreModelTest {
     if (!source.isServing() || sender.hasDamage() || !repair.needsStep()) {
       return;
     }
+    if (target.state.getAppliedIndex() % 4 == 0) {
+      repair.discardUnrepairedRows();
+    }
     List<RepairQuery> queries = new ArrayList<>();
     repair.startStep(1 + random.nextInt(1000), queries::add);
     if (runUntilResult(receiver, target, queries)) {
