@@ -12,6 +12,7 @@ import io.intervalkv.client.internal.limiter.TransactionLimiter;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.IntrusiveList;
+import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.transport.routing.ShardRouter;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ abstract class SessionLoop {
   private final EventLoop loop;
   private final LoopAccess access;
   private final ShardRouter router;
+  private final ScopedEventLoop limiterScope;
   private final TransactionLimiter limiter;
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private volatile @Nullable String mismatchMessage;
@@ -40,9 +42,13 @@ abstract class SessionLoop {
     this.loop = loop;
     this.access = access;
     this.router = router;
+    this.limiterScope = new ScopedEventLoop(loop, "the limiter");
     this.limiter =
         new TransactionLimiter(
-            loop, maxHeapBytes, access.virtualThreadStarter(), router::getPendingRequestCount);
+            limiterScope,
+            maxHeapBytes,
+            access.virtualThreadStarter(),
+            router::getPendingRequestCount);
   }
 
   public long getNowNanos() {
@@ -276,6 +282,7 @@ abstract class SessionLoop {
         delays.iterator().next().runTask();
       }
     } finally {
+      limiterScope.close();
       limiter.startQueue.close();
       getFutureRuntime()
           .openCalls()
