@@ -34,8 +34,8 @@ final class NetworkStallEstimator {
     longestNanos *= StrictMath.pow(decay, 1.0 / HALF_LIFE_FACTOR);
   }
 
-  /** Returns the lowest election timeout that covers the next stall. */
-  long getMinTimeoutNanos() {
-    return Math.min((long) (TAIL_FACTOR * longestNanos), MAX_TIMEOUT_NANOS);
+  /** Returns the lowest election timeout that covers the next stall, and the interval before it. */
+  long getMinTimeoutNanos(long pingIntervalNanos) {
+    return Math.min(pingIntervalNanos + (long) (TAIL_FACTOR * longestNanos), MAX_TIMEOUT_NANOS);
   }
 }

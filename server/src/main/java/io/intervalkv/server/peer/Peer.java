@@ -327,7 +327,10 @@ public final class Peer {
 
   /** Sends a ping and maintains the connections. */
   void tick(long nowNanos, double decay) {
-    detector.getDelays().setNetworkTimeoutNanos(monitor.getNetworkStalls().getMinTimeoutNanos());
+    detector
+        .getDelays()
+        .setNetworkTimeoutNanos(
+            monitor.getNetworkStalls().getMinTimeoutNanos(settings.tickInterval().toNanos()));
     detector.tick(monitor.getCommonStallNanos(), decay);
     if (!isResponsive()
         || isPortBlocked()
