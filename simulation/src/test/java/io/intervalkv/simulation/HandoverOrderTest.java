@@ -23,12 +23,25 @@ class HandoverOrderTest extends ScriptedClusterFixture {
     return ((CommitResult.Committed) cluster.waitForResult(transaction.commitAsync())).version();
   }
 
-  /** Two writers of the key have stale reads, and so commit as low as the key's promises allow. */
+  /** A round reaches its race only if no periodic timer raises a promise or ends the intent. */
   @Test
   void keepsRealTimeOrderBehindAWriterWithALowVersion() {
-    Key contendedKey = keys.getFirst();
-    Key ownerReadKey = keys.getLast().withSort(new byte[] {1});
-    Key blindWriterReadKey = keys.getLast().withSort(new byte[] {2});
+    int raceCount = 0;
+    for (int round = 0; round < 30; round++) {
+      raceCount += checkOrder((byte) round) ? 1 : 0;
+      cluster.getScheduler().advanceTime(Duration.ofMillis(503));
+    }
+    assertThat(raceCount).isGreaterThanOrEqualTo(15);
+  }
+
+  /**
+   * Two writers of the key have stale reads, and so commit as low as the key's promises allow.
+   * Returns whether the next owner has waited for a commit below the earlier version.
+   */
+  private boolean checkOrder(byte round) {
+    Key contendedKey = keys.getFirst().withSort(new byte[] {round});
+    Key ownerReadKey = keys.getLast().withSort(new byte[] {round, 1});
+    Key blindWriterReadKey = keys.getLast().withSort(new byte[] {round, 2});
     Transaction blindWriter = beginInNewSession();
     Transaction owner = beginInNewSession();
     Transaction nextOwner = beginInNewSession();
@@ -39,12 +52,20 @@ class HandoverOrderTest extends ScriptedClusterFixture {
 
     var values = nextOwner.getAllForUpdateAsync(List.of(contendedKey), List.of(findKey(3)));
     cluster.getScheduler().advanceTime(Duration.ofMillis(10));
-    assertThat(values).isNotDone();
-    assertThat(commitWrite(owner, contendedKey)).isLessThan(earlierVersion);
+    boolean hasWaited = !values.isDone();
+    owner.put(contendedKey, VALUE);
+    if (!(cluster.waitForResult(owner.commitAsync()) instanceof CommitResult.Committed commit)
+        || !hasWaited) {
+      nextOwner.rollback();
+      return false;
+    }
+    assertThat(commit.version()).isLessThan(earlierVersion);
     assertThat(cluster.waitForResult(values).getFirst()).contains(VALUE);
     blindWriter.put(contendedKey, VALUE);
     cluster.waitForResult(blindWriter.commitAsync());
 
-    assertThat(commitWrite(nextOwner, findKey(3).withSort(VALUE))).isGreaterThan(earlierVersion);
+    assertThat(commitWrite(nextOwner, findKey(3).withSort(new byte[] {round})))
+        .isGreaterThan(earlierVersion);
+    return true;
   }
 }
