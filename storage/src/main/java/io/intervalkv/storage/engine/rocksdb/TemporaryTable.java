@@ -3,8 +3,12 @@ package io.intervalkv.storage.engine.rocksdb;
 import io.intervalkv.protocol.file.FileTrees;
 import io.intervalkv.storage.file.StorageIoException;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,16 +29,18 @@ import org.rocksdb.WriteOptions;
  */
 public final class TemporaryTable implements AutoCloseable {
   private static final int FILTER_BITS_PER_KEY = 10;
+  private static final String DIRECTORY_PREFIX = "intervalkv-table-";
 
   private final Path directory;
   private final BloomFilter filter;
   private final Options options;
   private final RocksDB database;
 
-  /** Creates a directory in {@code parent} that only its owner can read. */
+  /** Creates a private directory in {@code parent}, and deletes those of ended processes there. */
   public TemporaryTable(Path parent) throws IOException {
     NativeLibrary.loadLibrary();
-    directory = Files.createTempDirectory(parent, "intervalkv-table-");
+    directory = Files.createTempDirectory(parent, DIRECTORY_PREFIX);
+    deleteAbandonedTables(parent, Files.getOwner(directory));
     filter = new BloomFilter(FILTER_BITS_PER_KEY);
     options =
         new Options()
@@ -49,6 +55,24 @@ public final class TemporaryTable implements AutoCloseable {
     } catch (RocksDBException exception) {
       releaseResources();
       throw convertException(exception);
+    }
+  }
+
+  private static void deleteAbandonedTables(Path parent, UserPrincipal owner) throws IOException {
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(parent, DIRECTORY_PREFIX + "*");
+        Options defaults = new Options()) {
+      for (Path path : paths) {
+        try {
+          // RocksDB takes its lock before it creates CURRENT.
+          if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)
+              && Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(owner)
+              && Files.exists(path.resolve("CURRENT"))) {
+            RocksDB.destroyDB(path.toString(), defaults);
+          }
+        } catch (RocksDBException | NoSuchFileException _) {
+          // Its process holds the lock, or has just deleted it.
+        }
+      }
     }
   }
 
