@@ -189,6 +189,20 @@ class SimulationTest {
   }
 
   @Test
+  void passesSeedsWithAChangeFeedAcrossAnUpgrade() {
+    long[] seeds =
+        LongStream.iterate(Simulation.FIRST_FEED_SEED, seed -> seed + Simulation.FEED_SEED_INTERVAL)
+            .filter(
+                seed ->
+                    (seed - Simulation.FIRST_UPGRADE_SEED) % Simulation.UPGRADE_SEED_INTERVAL == 0)
+            .limit(3)
+            .toArray();
+
+    assertThat(LongStream.of(seeds).parallel().mapToObj(seed -> Simulation.runSeed(seed, null)))
+        .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull());
+  }
+
+  @Test
   void passesSeedsWithExpiringRows() {
     List<SimulationResult> results =
         LongStream.range(0, 6)

@@ -2,13 +2,12 @@ package io.intervalkv.simulation.workload;
 
 import io.intervalkv.client.Change;
 import io.intervalkv.client.ChangeFeeds;
-import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.FeedCursor;
 import io.intervalkv.client.FeedExpiredException;
 import io.intervalkv.client.SnapshotTransaction;
-import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;
 import java.time.Duration;
@@ -18,8 +17,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Creates a feed of a new namespace, and at once writes one row of it. A cursor at the oldest
- * change must start below that write, and a snapshot that begins after its delivery must have it.
- * Each step runs in a random session, and an error or the death of that session ends the probe.
+ * change must start below that write, and its delivery counts as an acknowledgement. Each step runs
+ * in a random session, and an error or the death of that session ends the probe.
  */
 final class FeedProbe {
   private static final Duration RETENTION = Duration.ofDays(1);
@@ -31,6 +30,7 @@ final class FeedProbe {
   private final String namespace;
   private final Key writtenKey;
   private final Key otherKey;
+  private long attemptNumber;
 
   FeedProbe(Workload workload, Scheduler scheduler, RandomGenerator random, String namespace) {
     this.workload = workload;
@@ -43,14 +43,15 @@ final class FeedProbe {
 
   void start() {
     runStep(
-        database ->
-            database
+        session ->
+            session
+                .getDatabase()
                 .getFeeds()
                 .createFeedAsync(namespace, RETENTION)
                 .thenRun(() -> runStep(random.nextBoolean() ? this::writeRow : this::followFeed)));
   }
 
-  private void runStep(Function<Database, CompletableFuture<?>> step) {
+  private void runStep(Function<WorkloadSession, CompletableFuture<?>> step) {
     if (workload.isStopped()) {
       return;
     }
@@ -60,24 +61,32 @@ final class FeedProbe {
             session ->
                 session
                     .getCalls()
-                    .scheduleCall(
-                        "feedProbe",
-                        Duration.ZERO,
-                        () -> step.apply(session.getDatabase()),
-                        () -> {}));
+                    .scheduleCall("feedProbe", Duration.ZERO, () -> step.apply(session), () -> {}));
   }
 
-  private CompletableFuture<?> writeRow(Database database) {
-    Transaction transaction = database.beginTransaction();
-    transaction.put(writtenKey, new byte[1]);
-    return transaction
-        .commitAsync()
+  private CompletableFuture<?> writeRow(WorkloadSession session) {
+    RecordedAttempt attempt = beginWrite(session);
+    attemptNumber = attempt.getNumber();
+    attempt.getTransaction().put(writtenKey, new byte[1]);
+    return session
+        .commitAttempt(attempt)
         .thenAccept(
-            result -> {
-              if (result instanceof CommitResult.Committed committed) {
-                runStep(consumer -> checkStart(consumer, committed.version()));
+            isCommitted -> {
+              if (isCommitted) {
+                long version = attempt.createRecord().commitVersion();
+                runStep(consumer -> checkStart(consumer.getDatabase(), version));
               }
             });
+  }
+
+  private RecordedAttempt beginWrite(WorkloadSession session) {
+    DataSet dataSet = workload.getRecorder().getDataSet();
+    RecordedAttempt attempt = session.beginAttempt();
+    attempt.writeKey(
+        Draws.drawElement(random, dataSet.getKeys()),
+        dataSet.createValueId(random),
+        /* isCounter= */ false);
+    return attempt;
   }
 
   private CompletableFuture<?> checkStart(Database database, long commitVersion) {
@@ -96,8 +105,8 @@ final class FeedProbe {
             });
   }
 
-  private CompletableFuture<?> followFeed(Database database) {
-    ChangeFeeds feeds = database.getFeeds();
+  private CompletableFuture<?> followFeed(WorkloadSession session) {
+    ChangeFeeds feeds = session.getDatabase().getFeeds();
     return feeds
         .createCursorAsync(namespace)
         .thenCompose(
@@ -118,11 +127,21 @@ final class FeedProbe {
         .readChangesAsync(cursor, ChangeFeeds.DEFAULT_PAGE_BYTES)
         .thenCompose(
             page -> {
-              page.changes().forEach(change -> runStep(reader -> checkSnapshot(reader, change)));
+              page.changes().forEach(this::checkLaterTransactions);
               return page.changes().isEmpty() && pollCount > 1
                   ? pollChanges(feeds, page.nextCursor(), pollCount - 1)
                   : CompletableFuture.allOf();
             });
+  }
+
+  /** The history's check of real-time order covers the write. */
+  private void checkLaterTransactions(Change change) {
+    HistoryRecorder recorder = workload.getRecorder();
+    recorder
+        .getHistory()
+        .addAcknowledgement(attemptNumber, recorder.advanceTime(), change.version());
+    runStep(reader -> checkSnapshot(reader.getDatabase(), change));
+    runStep(writer -> writer.commitAttempt(beginWrite(writer)));
   }
 
   private CompletableFuture<?> checkSnapshot(Database database, Change change) {

@@ -88,6 +88,8 @@ public final class FeedLedger {
         unencodedBytes = 0;
         records.putRecord(createKey(state, state.nextSequence()), row);
         state = state.addRecord(row, maxVersion);
+        // Format 6 does not store it, so a replica that has restarted would have another header.
+        maxVersion = 0;
         // An earlier header may still refer to the old array.
         changes = new BinaryWriter(Math.min(row.length, FeedRecord.TARGET_BYTES) * 9 / 8);
       }
