@@ -138,4 +138,5 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Review of consensus, the log and the node runtime](safety-review.md)
 - [Review of the changed tests](review-of-changed-tests.md)
 - [Running the tests in parallel](test-parallelism.md)
+- [A CI that does not fail by chance](ci-schedule.md)
 - [Repetitions of the tests with real threads, sockets or processes](test-repetitions.md)

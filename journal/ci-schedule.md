@@ -1,0 +1,50 @@
+# A CI that does not fail by chance
+
+## Problem
+
+CI refused two submissions, each for one intermittent test. It ran four modules at a time, each with six JVMs, so the simulator shared the cores with clusters whose election timeout is 65 ms.
+An audit of one passing run counted up to 66 runnable threads on 32 cores. Neither failure left a node's log or a thread dump.
+
+Load was not the cause of either, though. One was [a bug of `status`](bugs/status-reports-outage-from-one-sample.md), and the other [a wrong test](bugs/gateway-overload-test-missed-refusals.md).
+
+## The schedule
+
+| Option | Result |
+|---|---|
+| Repeat a failed test | Rejected: it hides races, such as the first of these two |
+| One test JVM at a time | About 40 minutes, by the audit's estimate |
+| Pin each JVM to some cores | Rejected: a local cluster derives its loop count from the cores |
+| **Deterministic modules together, then one module at a time with a JVM per 10 cores, then the release check** | Chosen. Up to three clusters of one module still overlap |
+
+The classes run in alphabetical order. Which JVM gets a class still depends on the times of the earlier ones.
+
+`test-diagnostics` is a module, because JUnit finds an extension only on the class path, and no other module is below all the others. JUnit's own thread dump omits virtual threads.
+A temporary cluster always saves its logs, since it usually closes before JUnit knows the result.
+
+The Python package's tools come from whatever indexes `pip` has configured. With only directories of wheels reachable, its linter, its type checker and 186 conformance tests passed.
+conda-forge was no alternative: it lacked the pinned releases of `grpcio` and `mypy`.
+
+## Tests that pass by their seed
+
+A simulation is deterministic, but any new message or random draw changes what each seed does. To imitate such a change, a scratch build added an offset to the seed of the `Scheduler`.
+
+| Test | Offsets with a failure | Result |
+|---|---|---|
+| `SaturatedNodesTest` | 17 of 20 | Replaced. 9 of 40 seeds exceed its limit, and their sum has 2,033 resolutions in 13,163 commits. That limit now applies to the sum of 20 seeds, and the expected failure to each of 100 |
+| `HandoverOrderTest` | 7 of 25 | Its one round missed the race. Of 30 rounds, 26 to 30 reach it with each of 31 offsets. A pause before the writes, the first guess, made it worse |
+| `LeakTest`, a session closed during a commit | 5 of 31 | [A bug](bugs/limiter-timer-outlives-session.md) |
+| `FailoverTest`, stalls of the network | 5 of 50 seeds | [A bug](bugs/network-stall-timeout-omits-ping-interval.md); 2 of 50 still fail |
+| The expected failure of `DiskIdentityTest` | 0 of 20 | Unchanged |
+| `SlowLeaderTest`, `HealthReportTest` | 0 of 2 | Unchanged. They no longer have an expected failure |
+| `DamagedReplicaTest.nextScrubPassCoversARewrittenDatabase` | 1 of 25 | Unchanged: the first pass ended before the test's second fault |
+
+Most other classes ran with two offsets. These cases each failed once, and were neither traced nor changed:
+
+- `GatheredLeadersTest`: a failover of 68 ms after a kill, against 60, and of 307 ms with a slow link, against 300.
+- `LargeValueFloodTest.repeatsReservationsRarelyAfterALongWait`: 71 commits, against more than 80.
+- `LeadershipPolicyTest.movesLeadersOfImpairedNodesTogether` with CPU steal: 2.88 s, against 0.05.
+- `ClusterTimeTest.keepsOrderAfterOneRawClockHasJumpedForward`: an empty `Optional`.
+- `ClockErrorTest.followsNoJumpOfBothClocksOfOneNode`: a version 262 ms ahead, before the later changes of the cluster time.
+- `SimulationTest.passesSeedsWithAnOverloadAndReachesShedding`: no seed reached one of its counters.
+
+So a change that alters every seed can be expected to break about three tests. Their limits hold for most seeds, and not for all. The module must run on the final commit.
