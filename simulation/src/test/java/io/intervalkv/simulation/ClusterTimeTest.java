@@ -456,6 +456,23 @@ class ClusterTimeTest {
     assertThat(cluster.getScheduler().getNowNanos() - startNanos).isLessThan(1_000_000_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, HOUR_MICROS})
+  void continuesFromTheWallClocksOfAGroupThatRestartsAlone(long errorOfOneClockMicros) {
+    startCluster(0);
+    List<SimulatedNode> group = listReplicaNodes(findShardId(keys.getLast()));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(20));
+    group.getFirst().getMachine().setClockOffsetMicros(errorOfOneClockMicros);
+    group.forEach(SimulatedNode::start);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+
+    long version = commitPut(sessions.getLast(), keys.getLast());
+
+    assertThat(version - group.getLast().getMachine().getWallClockMicros())
+        .isBetween(-100_000L, 0L);
+  }
+
   @Test
   void servesAfterARestartBetweenTheFirstLeaseAndTheFirstLoggedTime() {
     SimulatedCluster threeNodes =

@@ -91,6 +91,7 @@ public final class ClusterClock {
   private volatile long disputeEndMicros = Long.MIN_VALUE;
 
   private volatile long epoch;
+  private TimeBound wallEstimate = TimeBound.UNKNOWN;
 
   /**
    * @param rawClock the nanoseconds of a monotonic clock that no time service adjusts
@@ -143,11 +144,7 @@ public final class ClusterClock {
             : Math.max(loggedMicros, current.lower().extendAsLower(nowMicros))
                 + lastUncertaintyMicros;
     long marginMicros = Math.min(getDisputedMicros(), MAX_DISPUTE_MARGIN_MICROS);
-    return new TimeReading(
-        Math.max(1, versionMicros + marginMicros),
-        nowMicros,
-        isSynchronized,
-        /* isPossiblyLagging= */ epoch == 0);
+    return new TimeReading(Math.max(1, versionMicros + marginMicros), nowMicros, isSynchronized);
   }
 
   /**
@@ -179,12 +176,27 @@ public final class ClusterClock {
   /** Returns whether leaders may serve. That is false for a short time after a start or a pause. */
   public boolean isUsable() {
     long nowMicros = getRawMicros();
-    return isCurrent || (nowMicros >= waitEndMicros && getEarliestMicros() > 0);
+    if (!isCurrent && nowMicros >= waitEndMicros) {
+      endWait();
+    }
+    return isCurrent;
+  }
+
+  private synchronized void endWait() {
+    long nowMicros = getRawMicros();
+    if (!isCurrent && nowMicros >= waitEndMicros) {
+      // No shard here may have logged a time yet, and a restarted reference waits for these
+      // leaders.
+      raiseLowerBound(
+          Math.max(1, wallEstimate.extendAsLower(nowMicros)), nowMicros, /* hasLease= */ false);
+      isCurrent = true;
+    }
   }
 
   /**
    * Like {@link #isUsable}, but starts a timeout. If no other node provides a current time until
-   * then, the time continues from the logged one, so that commits do not depend on the reference.
+   * then, the time continues from the logged one or from the wall clocks, whichever is later. So
+   * commits do not depend on the reference.
    */
   public boolean requestTime() {
     if (!hasDemand) {
@@ -194,14 +206,14 @@ public final class ClusterClock {
       return true;
     }
     synchronized (this) {
-      long nowMicros = getRawMicros();
-      waitEndMicros = Math.min(waitEndMicros, nowMicros + MAX_TIME_WAIT_MICROS);
-      if (nowMicros >= waitEndMicros) {
-        // No shard here has logged a time yet, and a restarted reference waits for these leaders.
-        raiseLowerBound(1, nowMicros, /* hasLease= */ false);
-      }
+      waitEndMicros = Math.min(waitEndMicros, getRawMicros() + MAX_TIME_WAIT_MICROS);
     }
     return false;
+  }
+
+  /** Sets the time from which {@link #requestTime} continues after its timeout. */
+  synchronized void setWallEstimate(TimeBound estimate) {
+    wallEstimate = estimate;
   }
 
   /** Raises the lower bound to a time that some shard has logged. */
@@ -298,6 +310,7 @@ public final class ClusterClock {
 
   /** Its {@code latestMicros} is the last upper bound, extended also after its lease, or 0. */
   synchronized TimeSample createSample() {
+    boolean isUsable = isUsable();
     long nowMicros = getRawMicros();
     return new TimeSample(
         interval.lower().extendAsLower(nowMicros),
@@ -305,7 +318,7 @@ public final class ClusterClock {
         epoch,
         interval.isLeased(nowMicros) ? interval.leaseEndMicros() - nowMicros : 0,
         wallOffsetMicros,
-        isUsable());
+        isUsable);
   }
 
   /** Returns whether {@link #requestTime} was called since the last call of this method. */
@@ -337,6 +350,7 @@ public final class ClusterClock {
       long earliestMicros = interval.lower().extendAsLower(checkpointMicros);
       interval = Interval.createUnbounded(new TimeBound(earliestMicros, nowMicros));
       epoch = 0;
+      wallEstimate = TimeBound.UNKNOWN;
       resumeMicros = nowMicros;
       isCurrent = false;
       waitEndMicros = NEVER;

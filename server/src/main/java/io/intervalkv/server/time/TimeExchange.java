@@ -11,7 +11,9 @@ import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +47,13 @@ public final class TimeExchange {
   private final int nodeId;
   private final ClusterClock clock;
   private final HostReports reports;
+  private final PeerWallClocks wallClocks = new PeerWallClocks();
   private final List<Source> sources = new ArrayList<>();
   private final List<Responder> responders = new ArrayList<>();
   private @Nullable Source fallbackSource;
   private ClusterMap map;
   private int depth;
+  private boolean isReplicaPeerNext;
 
   public TimeExchange(
       EventLoop loop,
@@ -132,15 +136,32 @@ public final class TimeExchange {
   }
 
   private @Nullable Source drawSource() {
+    // Most nodes may be down, but a leader that waits for the time has a follower.
+    isReplicaPeerNext = !isReplicaPeerNext && !clock.isUsable();
+    Set<Integer> replicaPeerIds = isReplicaPeerNext ? listReplicaPeerIds() : Set.of();
     List<Integer> candidateIds =
         map.getNodes().stream()
-            .filter(node -> !node.isDown())
+            .filter(
+                node ->
+                    replicaPeerIds.isEmpty()
+                        ? !node.isDown()
+                        : replicaPeerIds.contains(node.nodeId()))
             .map(NodeInfo::nodeId)
             .filter(id -> id != nodeId && sources.stream().noneMatch(s -> s.sourceId == id))
             .toList();
     return candidateIds.isEmpty()
         ? null
         : new Source(candidateIds.get(loop.getRandom().nextInt(candidateIds.size())));
+  }
+
+  /** Returns the other nodes with a replica of a shard of this node, apart from its sources. */
+  private Set<Integer> listReplicaPeerIds() {
+    return map.getDataShards().stream()
+        .map(shard -> shard.listMembers().stream().map(Endpoints::getNodeId).toList())
+        .filter(memberIds -> memberIds.contains(nodeId))
+        .flatMap(List::stream)
+        .filter(id -> id != nodeId && sources.stream().noneMatch(source -> source.sourceId == id))
+        .collect(Collectors.toSet());
   }
 
   private void replaceFallbackSource(@Nullable Source newSource) {
@@ -194,6 +215,11 @@ public final class TimeExchange {
       TimeFrame reply = TimeFrame.decode(reader);
       replyMicros = clock.getRawMicros();
       clock.addSample(reply.sample(), reply.queryMicros());
+      if (!clock.isUsable()) {
+        clock.setWallEstimate(
+            wallClocks.addClock(
+                sourceId, reply.wallClockMicros(), loop.getWallClockMicros(), replyMicros));
+      }
       reports.addReport(sourceId, reply, replyMicros);
     }
 

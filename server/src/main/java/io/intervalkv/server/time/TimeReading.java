@@ -7,12 +7,5 @@ package io.intervalkv.server.time;
  * @param versionMicros an upper bound of the cluster time if {@code isSynchronized}, and otherwise
  *     an estimate
  * @param rawMicros the raw clock at the reading
- * @param isPossiblyLagging whether the node has had no lease since its start or its last long
- *     pause, so that the estimate may be too low by the length of that outage
  */
-public record TimeReading(
-    long versionMicros, long rawMicros, boolean isSynchronized, boolean isPossiblyLagging) {
-  public TimeReading(long versionMicros, long rawMicros, boolean isSynchronized) {
-    this(versionMicros, rawMicros, isSynchronized, /* isPossiblyLagging= */ false);
-  }
-}
+public record TimeReading(long versionMicros, long rawMicros, boolean isSynchronized) {}

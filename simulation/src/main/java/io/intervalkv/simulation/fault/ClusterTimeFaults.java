@@ -72,7 +72,7 @@ final class ClusterTimeFaults {
         repairs.scheduleRepair(drawDuration(random, 100, 3000), node::start);
       }
     } else if (random.nextBoolean()) {
-      machines.forEach(machine -> machine.advanceClocks(jumpMicros));
+      machines.forEach(machine -> machine.advanceRawClock(jumpMicros));
     } else {
       machines.forEach(machine -> machine.stopRawClock(jumpMicros));
     }

@@ -61,6 +61,10 @@ public final class Machine {
   /** Moves all clocks, as a faulty clock source does, but no timer. */
   public void advanceClocks(long micros) {
     slewClocks(micros);
+    advanceRawClock(micros);
+  }
+
+  public void advanceRawClock(long micros) {
     rawOffsetNanos += micros * 1000;
   }
 

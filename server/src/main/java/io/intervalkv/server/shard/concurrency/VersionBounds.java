@@ -2,7 +2,6 @@ package io.intervalkv.server.shard.concurrency;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.InvariantViolationError;
-import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ParticipantState.Vote;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.replicated.EarlyCollection;
@@ -58,25 +57,7 @@ public final class VersionBounds {
   }
 
   public boolean isFutureTime(long micros) {
-    return micros > loopContext.getClusterMicros() + maxClockLeadMicros
-        && micros > getCatchUpLimitMicros() + maxClockLeadMicros;
-  }
-
-  /** Lets a node whose time lags after an outage catch up with the version of a session. */
-  public void observeSessionVersion(long version) {
-    long pastMicros = version - Limits.MAX_TIME_UNCERTAINTY_MICROS - Limits.MAX_VERSION_LEAD_MICROS;
-    if (version > 0 && pastMicros > loopContext.getClusterMicros()) {
-      loopContext.observeLoggedTime(Math.min(pastMicros, getCatchUpLimitMicros()));
-    }
-  }
-
-  /**
-   * Neither the wall clock nor a session may move the time alone, because that cannot be undone.
-   */
-  private long getCatchUpLimitMicros() {
-    return loopContext.readClusterTime().isPossiblyLagging()
-        ? loopContext.getEventLoop().getWallClockMicros()
-        : 0;
+    return micros > loopContext.getClusterMicros() + maxClockLeadMicros;
   }
 
   public ForeignVersions getForeignVersions() {

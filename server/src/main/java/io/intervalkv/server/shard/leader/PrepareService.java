@@ -113,7 +113,6 @@ final class PrepareService {
       sendState(attempt, responder);
       return;
     }
-    bounds.observeSessionVersion(request.sessionVersion());
     PrepareOperation operation = new PrepareOperation(attempt, request, responder);
     operation.startLoads();
     if (attempt.isValidating()) {

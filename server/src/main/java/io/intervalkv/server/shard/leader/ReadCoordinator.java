@@ -48,11 +48,6 @@ final class ReadCoordinator {
         : atVersion;
   }
 
-  /** See {@link VersionBounds#observeSessionVersion}. */
-  void observeSessionVersion(long version) {
-    bounds.observeSessionVersion(version);
-  }
-
   /**
    * Returns whether a version query that has got no answer from {@code silentShardIds} may have
    * missed a decided commit of this shard above {@code version}.

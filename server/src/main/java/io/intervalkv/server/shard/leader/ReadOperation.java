@@ -49,7 +49,6 @@ abstract class ReadOperation implements Runnable {
     this.coordinator = coordinator;
     this.responder = responder;
     this.silentShardIds = silentShardIds;
-    coordinator.observeSessionVersion(Math.max(sessionVersion, atVersion));
     long readVersion = silentShardIds.isEmpty() ? atVersion : sessionVersion;
     this.isLatest = readVersion == Request.Read.LATEST;
     this.reading = isLatest ? coordinator.readClusterTime() : null;
