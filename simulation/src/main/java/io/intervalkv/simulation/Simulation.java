@@ -76,7 +76,7 @@ public final class Simulation {
   static final long LOSS_SEED_INTERVAL = 14;
 
   /** These values select none of the seeds that the build runs with a correct cluster time. */
-  static final long FIRST_TIME_ERROR_SEED = 4_000_003;
+  static final long FIRST_TIME_ERROR_SEED = 7_000_003;
 
   static final long TIME_ERROR_SEED_INTERVAL = 7;
 
@@ -95,6 +95,9 @@ public final class Simulation {
     Scheduler scheduler = new Scheduler(seed, trace);
     RandomGenerator random = scheduler.createRandom();
     ClusterConfiguration configuration = ClusterConfiguration.drawConfiguration(random);
+    if (hasTimeErrors(seed)) {
+      configuration = configuration.withTwoGroups();
+    }
     SimulatedCluster cluster =
         new SimulatedCluster(
             scheduler, hasLoss(seed) ? configuration.withReplicaOnEachNode() : configuration);

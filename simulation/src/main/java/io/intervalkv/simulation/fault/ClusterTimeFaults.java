@@ -7,9 +7,8 @@ import static io.intervalkv.simulation.runtime.Draws.drawSubset;
 
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
-import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.network.Partition;
 import io.intervalkv.simulation.runtime.Machine;
-import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -23,9 +22,9 @@ final class ClusterTimeFaults {
   private enum Kind {
     /** The raw clocks of some nodes gain or lose the same time. */
     RAW_CLOCK_JUMP,
-    /** The same for the replicas of one shard, which then get no sample and send none. */
+    /** The same for the replicas of one shard, which are cut off from the other nodes. */
     RAW_CLOCK_JUMP_OF_SHARD,
-    /** All nodes but one restart with earlier wall clocks, and get no sample from that one. */
+    /** All nodes but one restart with earlier wall clocks, and are cut off from that one. */
     RESTART_BESIDE_SURVIVOR
   }
 
@@ -63,7 +62,7 @@ final class ClusterTimeFaults {
     long jumpMicros = drawLogUniform(random, 1000, MAX_JUMP_MICROS);
     cluster.getScheduler().getTrace().recordEvent("fault." + kind, machines + " by " + jumpMicros);
     if (kind != Kind.RAW_CLOCK_JUMP) {
-      dropSamples(machines, drawDuration(random, 2000, 15_000));
+      separateNodes(machines, drawDuration(random, 2000, 10_000));
     }
     if (kind == Kind.RESTART_BESIDE_SURVIVOR) {
       for (SimulatedNode node : targets) {
@@ -84,14 +83,16 @@ final class ClusterTimeFaults {
         .toList();
   }
 
-  private void dropSamples(List<Machine> side, Duration duration) {
-    FrameRule rule =
-        cluster
-            .getNetwork()
-            .holdFrames(
-                frame ->
-                    frame.purpose() == Handshake.Purpose.TIME
-                        && side.contains(frame.source()) != side.contains(frame.target()));
-    repairs.scheduleRepair(duration, rule::remove);
+  /** Clients still reach both sides. Watermarks and recoveries would carry the time across. */
+  private void separateNodes(List<Machine> side, Duration duration) {
+    List<Machine> otherSide =
+        cluster.getNodes().stream()
+            .map(SimulatedNode::getMachine)
+            .filter(machine -> !side.contains(machine))
+            .toList();
+    Partition partition =
+        new Partition(side, otherSide, /* isSymmetric= */ true, /* isLossy= */ true);
+    cluster.getNetwork().addPartition(partition);
+    repairs.scheduleRepair(duration, () -> cluster.getNetwork().removePartition(partition));
   }
 }

@@ -49,6 +49,7 @@ final class WorkloadSession {
   private static final Set<AbortReason> ADD_FAILURES =
       EnumSet.of(AbortReason.BOUND_VIOLATED, AbortReason.COUNTER_ABSENT, AbortReason.NOT_A_COUNTER);
   private static final double ORDER_SCENARIO_PROBABILITY = 0.03;
+  private static final double TIME_ERROR_SCENARIO_PROBABILITY = 0.5;
   private static final ResultCodec<Long> NUMBER_CODEC =
       new ResultCodec<>(
           number -> ByteBuffer.allocate(Long.BYTES).putLong(number).array(),
@@ -193,7 +194,11 @@ final class WorkloadSession {
               }
               if (drawChance(random, ORDER_SCENARIO_PROBABILITY)) {
                 new OrderScenario(workload, random).startManifest(this);
-              } else if (drawChance(random, ORDER_SCENARIO_PROBABILITY)) {
+              } else if (drawChance(
+                  random,
+                  workload.hasClusterTimeErrors()
+                      ? TIME_ERROR_SCENARIO_PROBABILITY
+                      : ORDER_SCENARIO_PROBABILITY)) {
                 new OrderScenario(workload, random).startSnapshotAfterWrite(this);
               }
               runTransaction(this::scheduleTransaction);
