@@ -10,6 +10,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Read-only participants without a vote](read-only-participants.md)
 - [Order between sessions](real-time-order.md)
 - [One cluster time with measured bounds](cluster-time.md)
+- [Fresh snapshots without clocks](fresh-snapshots.md)
 - [Rules for scans, counters and intents](scans-counters-intents.md)
 - [Hot keys](hot-keys.md)
 - [Intents without hints](tentative-intents.md)

@@ -1,5 +1,7 @@
 # One cluster time with measured bounds
 
+Default snapshots [no longer depend on it](fresh-snapshots.md).
+
 ## The problem
 
 Each loop took the median of its own and its peers' wall clocks, and placement forms disjoint groups of three, so each group kept its own time.

@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
@@ -215,7 +216,7 @@ public final class TimeExchange {
       TimeFrame reply = TimeFrame.decode(reader);
       replyMicros = clock.getRawMicros();
       clock.addSample(reply.sample(), reply.queryMicros());
-      if (!clock.isUsable()) {
+      if (!clock.isUsable() && map.getFormat().activeVersion() >= FormatRange.VERSION_7) {
         clock.setWallEstimate(
             wallClocks.addClock(
                 sourceId, reply.wallClockMicros(), loop.getWallClockMicros(), replyMicros));
