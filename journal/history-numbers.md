@@ -32,6 +32,8 @@ A term has 32 bits of wall-clock seconds, 11 random bits and 20 bits that count 
 | A repair takes chunks only from a source in the history of its own log | The returning member is complete by its own account |
 | Another history's log stops a process only if it names the direct successor of its admission | Indexes show nothing across histories. For any other admission the process recovers again, because its own was discarded |
 | A new history resets the secured index, and a reset of the log lowers its flushed index | Both would otherwise release entries that reuse those indexes |
+| The position that peers remember of a confirmed log rises to the history number | The returning member remembers the lost, higher one, and would call that disk old at its next start |
+| A node refuses a map that would delete a majority of a shard by undoing its moves | See the limits |
 | The map's epoch rises to the metadata shard's history number | Nodes adopt the highest epoch, so a returning node would spread a discarded map. The time's epochs are random, and needed nothing |
 
 Feed cursors keep their [chained checksum](change-feed.md). It expires only a cursor that has read a lost change; a history number would expire all after each truthful confirmation.
@@ -45,7 +47,9 @@ faults: it can stop when it returns with discarded commits, or when another node
 
 - Two histories that know nothing of each other can only be ordered by clocks. The later confirmation wins if the wall clocks differ by less than the time between both. Within one second, two draw the same number with a probability of 1 in 2,048.
 - If a false confirmation leaves the old history a majority of a changed membership, both serve, and the commits of one are lost when they meet.
-- A move that only a discarded map knows is not merged into the new one. Its target deletes its replica, and the shard's membership then differs from the map. This was read, not run.
+- A move that only a discarded map knows is not merged into the new one. That needs a false confirmation of the metadata shard while every node with that map is unreachable. A confirmed shard recovers.
+  In any other, the target deletes its replica and the source is no member, so one replica is missing for good (`DiscardedMoveTest`). If a majority has moved, the targets refuse the map; the data stays, but is not served.
+  Letting the discarded map win does the same to the confirmed shards, and to their later commits. A merge needs the metadata shard to learn each shard's membership, which is a new request; it was not built.
 - A snapshot from a leader that cannot commit yet may be earlier than the flushed position in the same history. A crash before the next flush then makes the loop rebuild its state.
 
 ## Cost
@@ -70,4 +74,6 @@ faults: it can stop when it returns with discarded commits, or when another node
 
 - **"A discarded admission ends with the snapshot."** In 1 of the first 100 seeds, two running members of five kept admissions that the new history lacked, and two others restarted. The first two
   looked replaced, so no election succeeded, and no snapshot came. They now renounce on a peer's report.
+- **"The epoch's jump raises the log's position."** A log finishes its check before its node learns that epoch. In 1 of 1,200 seeds all nodes then lost power, and the returning member proved the confirmed disk old. With its own log discarded too, the shard hung.
+- **"A higher epoch only protects."** Reading the limits again showed that it made the targets of discarded moves delete the last copies of a shard that nobody had confirmed.
 - **"Each returning member reports a divergence."** One that restarts without a flush has forgotten its commit index, and discards the entries like any uncommitted ones. The scripted cases write until it has flushed.

@@ -54,6 +54,30 @@ class DiscardedStateTest {
     assertThat(holder.listMaps().getFirst().getNode(nodeId).isDown()).isFalse();
   }
 
+  /** Each lost restart has raised the position that the holder remembers of the victim. */
+  @Test
+  void takesNoConfirmedDiskForAnOldOne() {
+    staleNode.cutPower();
+    advanceSeconds(1);
+    SimulatedDisk backup = victim.getDisk().copyBlocks();
+    for (int index = 0; index < 4; index++) {
+      cluster.waitForResult(victim.drainLeaderships());
+      victim.kill();
+      victim.start();
+      cluster.waitUntil("the admission", victim::isRecovered);
+      advanceSeconds(2);
+    }
+    Partition partition = confirmRollback(backup);
+    cluster.waitUntil("the admission", victim::isRecovered);
+
+    cluster.getNodes().forEach(SimulatedNode::cutPower);
+    cluster.getNetwork().removePartition(partition);
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    cluster.waitUntilHealthy();
+    assertThat(cluster.getServerEventCount("old_disk_reports")).isZero();
+  }
+
   /** The holder gets no Raft message, and is the only source that answers. */
   @Test
   void repairsFromNoDiscardedState() {

@@ -1,11 +1,16 @@
 package io.intervalkv.server.node;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.Release;
+import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordStore;
 import io.intervalkv.server.formation.SettingsCheck;
+import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Updates the record of a node that has joined its cluster. Confined to loop 0.
@@ -14,11 +19,14 @@ import java.util.function.Consumer;
  * lacks a replica which votes already, and delete it.
  */
 final class NodeRecordUpdater {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeRecordUpdater.class);
+
   private final NodeRecordStore store;
   private final Consumer<NodeRecord> onMapStored;
   private final Release release;
   private NodeRecord record;
   private boolean isStoringMap;
+  private long refusedEpoch;
 
   NodeRecordUpdater(
       NodeRecordStore store, NodeRecord record, Release release, Consumer<NodeRecord> onMapStored) {
@@ -32,12 +40,40 @@ final class NodeRecordUpdater {
   void offerMap(ClusterMap map) {
     ClusterMap latestMap = record.requireCluster().map();
     if (map.getClusterId() == latestMap.getClusterId() && map.getEpoch() > latestMap.getEpoch()) {
+      if (isLastCopyAtRisk(latestMap, map)) {
+        return;
+      }
       SettingsCheck.verifyFormat(map, release);
       record = record.withMap(map);
       if (!isStoringMap) {
         storeMap();
       }
     }
+  }
+
+  /**
+   * Returns whether {@code map} would delete a replica here, and with it a majority of its shard,
+   * because a confirmation of the metadata shard has discarded their moves.
+   */
+  private boolean isLastCopyAtRisk(ClusterMap latestMap, ClusterMap map) {
+    for (ShardInfo shard : latestMap.listHostedShards(record.nodeId())) {
+      ShardInfo offered = map.getShard(shard.shardId());
+      List<Integer> droppedIds =
+          shard.replicas().stream().filter(id -> !offered.listMembers().contains(id)).toList();
+      if (offered.generation() < shard.generation()
+          && 2 * droppedIds.size() > shard.replicas().size()
+          && droppedIds.stream().anyMatch(id -> Endpoints.getNodeId(id) == record.nodeId())) {
+        if (map.getEpoch() > refusedEpoch) {
+          refusedEpoch = map.getEpoch();
+          LOGGER.error(
+              "This node refuses the map of epoch {}, which would delete most replicas of shard {}. A false confirmation of the metadata shard has discarded their moves",
+              map.getEpoch(),
+              shard.shardId());
+        }
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A crash before the record is durable only repeats the recovery. */

@@ -5,6 +5,7 @@ import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.raft.HistoryNumbers;
 import io.intervalkv.raft.RaftReplica;
 import io.intervalkv.server.formation.NodeReplacedException;
 import io.intervalkv.server.peer.Peer;
@@ -34,7 +35,10 @@ import org.slf4j.LoggerFactory;
 public final class RestartCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(RestartCheck.class);
 
-  /** The low bits of an incarnation count checks, and the high bits hold an epoch of the map. */
+  /**
+   * The low bits of an incarnation count checks, and the high bits hold an epoch of the map or a
+   * history number.
+   */
   private static final int INCARNATION_EPOCH_SHIFT = 16;
 
   private static final long QUERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -324,14 +328,15 @@ public final class RestartCheck {
 
   /**
    * A peer that has not answered may remember lost writes, which no replica depends on now. So may
-   * a peer of an earlier epoch, which was not asked.
+   * a peer of an earlier epoch, which was not asked, and a member of a discarded history.
    */
   private void raiseIncarnationIfChecked() {
     if (uncheckedReplicas.isEmpty()) {
-      log.setIncarnation(
-          Math.max(
-              log.getIncarnation() + 1,
-              host.getClusterMap().getEpoch() << INCARNATION_EPOCH_SHIFT));
+      long epoch = host.getClusterMap().getEpoch();
+      for (ReplicaCheck replica : replicas) {
+        epoch = Math.max(epoch, HistoryNumbers.getHistoryNumber(replica.raft.getTerm()));
+      }
+      log.setIncarnation(Math.max(log.getIncarnation() + 1, epoch << INCARNATION_EPOCH_SHIFT));
       log.runAfterDurable(transport::publishPosition);
     }
   }
