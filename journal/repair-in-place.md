@@ -41,7 +41,7 @@ states. The leader computes it from heartbeat responses, and announces it. Every
 Before either, the leader fetches the entry from any member that stores it, and sends it on like its own. It skips that only if it has truncated the entry and a complete majority holds it now,
 since a repair then costs less than a replay. Before format 7 it cannot fetch, and so waits until the entry is secured.
 
-A restart forgets the secured index, but the start of a complete voter's store shows it. There are two exceptions. A recovery may have skipped damage, which the loop's record remembers. And the snapshot of a joining voter is secured only among the new voters.
+A restart forgets the secured index, but the start of a complete voter's store shows it. There are two exceptions. A recovery may have skipped damage, which `LogGaps` remembers. And the snapshot of a joining voter is secured only among the new voters.
 
 **When a voter is replaced.** The joint membership starts, and ends, only once a majority of the *resulting* voters is complete and holds the previous membership entry. In between, an index is secured only by both majorities.
 

@@ -9,6 +9,7 @@ import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.raft.RaftMessage;
@@ -22,6 +23,7 @@ import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.Partition;
+import io.intervalkv.simulation.runtime.Releases;
 import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.StorageFile;
@@ -31,7 +33,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,22 +43,14 @@ class SlowRepairTest {
   private static final Key KEY = Key.of("shipment");
   private static final String MARKER = "an unsecured value";
 
-  private final SimulatedCluster cluster = SimulatedCluster.startCluster(1, createConfiguration());
-  private final SimulatedClient client = cluster.startClient();
-  private final Database database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
-  private final SimulatedNode complete = cluster.getNodes().get(0);
-  private final SimulatedNode incomplete = cluster.getNodes().get(1);
-  private final SimulatedNode absent = cluster.getNodes().get(2);
   private final SplittableRandom random = new SplittableRandom(1);
-  private final FrameRule rangeQueries =
-      cluster
-          .getNetwork()
-          .holdFrames(
-              frame ->
-                  frame.message() instanceof PeerFrame.RepairRequest request
-                      && request.shardId() == SHARD_ID
-                      && !request.query().isSnapshotQuery()
-                      && frame.source().equals(incomplete.getMachine()));
+  private SimulatedCluster cluster;
+  private SimulatedClient client;
+  private Database database;
+  private SimulatedNode complete;
+  private SimulatedNode incomplete;
+  private SimulatedNode absent;
+  private FrameRule rangeQueries;
 
   private static ClusterConfiguration createConfiguration() {
     ClusterConfiguration base = ClusterConfiguration.DEFAULT;
@@ -73,8 +66,22 @@ class SlowRepairTest {
             .withMembership(MembershipSettings.DEFAULT));
   }
 
-  @BeforeEach
-  void startRepair() {
+  private void startRepair(Release release) {
+    cluster = SimulatedCluster.startCluster(1, createConfiguration(), release);
+    client = cluster.startClient();
+    database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
+    complete = cluster.getNodes().get(0);
+    incomplete = cluster.getNodes().get(1);
+    absent = cluster.getNodes().get(2);
+    rangeQueries =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.message() instanceof PeerFrame.RepairRequest request
+                        && request.shardId() == SHARD_ID
+                        && !request.query().isSnapshotQuery()
+                        && frame.source().equals(incomplete.getMachine()));
     RecoveryChecker.startChecks(cluster);
     incomplete.kill();
     writeFiller();
@@ -86,6 +93,7 @@ class SlowRepairTest {
 
   @Test
   void survivesTheLossOfAMovesTarget() {
+    startRepair(Releases.DEFAULT);
     Partition partition = isolateNode(absent);
     writeFiller();
     writeValue(MARKER.getBytes(StandardCharsets.UTF_8));
@@ -110,21 +118,8 @@ class SlowRepairTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void survivesTheLossOfADiskWithABadSector(int restartCount) {
-    Partition partition = isolateNode(absent);
-    writeFiller();
-    writeValue(MARKER.getBytes(StandardCharsets.UTF_8));
-    // The state must include the entry, or a restart would lose the replica's log.
-    advanceSeconds(11);
-    writeFiller();
-    corruptMarker();
-    for (int count = 0; count < restartCount; count++) {
-      var _ = complete.drainLeaderships();
-      advanceSeconds(1);
-      complete.kill();
-      complete.start();
-      cluster.waitUntil("a leader", () -> hasRole(complete, ReplicaStatus.Role.LEADER));
-      writeFiller();
-    }
+    startRepair(Releases.DEFAULT);
+    Partition partition = damageUnsecuredEntry(restartCount);
 
     // The only holder of the entry does not answer at first.
     FrameRule entryRequests =
@@ -145,6 +140,7 @@ class SlowRepairTest {
 
   @Test
   void commitsOnlyDeletionsWithAnIncompleteReplicaThatLacksSpace() {
+    startRepair(Releases.DEFAULT);
     writeValue(new byte[1]);
     setFreeBytes(0);
     absent.kill();
@@ -165,6 +161,7 @@ class SlowRepairTest {
 
   @Test
   void servesAfterARestartBesideAnIncompleteReplicaThatLacksSpace() {
+    startRepair(Releases.DEFAULT);
     setFreeBytes(0);
     advanceSeconds(3);
 
@@ -177,6 +174,7 @@ class SlowRepairTest {
 
   @Test
   void discardsTheUnrepairedRowsOfAReplicaThatLacksSpace() {
+    startRepair(Releases.DEFAULT);
     writeFiller();
     advanceSeconds(11);
     MemoryEngine engine = incomplete.getDisk().engines().getFirst();
@@ -189,6 +187,37 @@ class SlowRepairTest {
     rangeQueries.remove();
     cluster.waitUntilHealthy();
     new ReplicaComparator(cluster).waitForConvergence();
+  }
+
+  @Test
+  void remembersAGapInThePreviousFormat() {
+    startRepair(Releases.OLD);
+    Partition partition = damageUnsecuredEntry(/* restartCount= */ 2);
+
+    cluster.getNetwork().removePartition(partition);
+    advanceSeconds(5);
+
+    assertRecoveryWithout(complete);
+  }
+
+  /** Returns the partition that isolates the member that lacks the entry. */
+  private Partition damageUnsecuredEntry(int restartCount) {
+    Partition partition = isolateNode(absent);
+    writeFiller();
+    writeValue(MARKER.getBytes(StandardCharsets.UTF_8));
+    // The state must include the entry, or a restart would lose the replica's log.
+    advanceSeconds(11);
+    writeFiller();
+    corruptMarker();
+    for (int count = 0; count < restartCount; count++) {
+      var _ = complete.drainLeaderships();
+      advanceSeconds(1);
+      complete.kill();
+      complete.start();
+      cluster.waitUntil("a leader", () -> hasRole(complete, ReplicaStatus.Role.LEADER));
+      writeFiller();
+    }
+    return partition;
   }
 
   private void assertRecoveryWithout(SimulatedNode lost) {

@@ -38,9 +38,6 @@ public final class LoopRecord implements StateStore.PositionRecorder {
   /** The shards that have lost log entries, until the log itself has recorded that. */
   final Set<Integer> lostLogShardIds = new TreeSet<>();
 
-  /** By shard id: the latest gap that a recovery has left in the log. Is empty before format 7. */
-  final Map<Integer, Long> gapIndexes = new TreeMap<>();
-
   /** Whether a {@link LogCopy} existed at startup. Its files record that. */
   boolean hasLogCopy;
 
@@ -169,7 +166,6 @@ public final class LoopRecord implements StateStore.PositionRecorder {
   /** Forgets a deleted replica, whose position a later replica of its shard need not reach. */
   public void removeShard(int shardId) {
     flushedPositions.remove(shardId);
-    gapIndexes.remove(shardId);
     saveFile(() -> {});
   }
 
@@ -183,11 +179,6 @@ public final class LoopRecord implements StateStore.PositionRecorder {
     writer.writeIntArray(lostLogShardIds.stream().mapToInt(Integer::intValue).toArray());
     writer.writeBoolean(isStateDamaged);
     scrubProgress.encode(writer);
-    gapIndexes.forEach(
-        (shardId, index) -> {
-          writer.writeVarLong(shardId);
-          writer.writeVarLong(index);
-        });
   }
 
   private static void decodePositions(
@@ -204,9 +195,6 @@ public final class LoopRecord implements StateStore.PositionRecorder {
       lostLogShardIds.addAll(reader.readList(BinaryReader::readVarInt));
       isStateDamaged = reader.readBoolean();
       scrubProgress = ScrubProgress.decode(reader);
-    }
-    while (reader.hasRemaining()) {
-      gapIndexes.put(reader.readVarInt(), reader.readVarLong());
     }
     return this;
   }

@@ -3,7 +3,6 @@ package io.intervalkv.server.damage;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ShardInfo;
-import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.raft.LogPosition;
@@ -31,6 +30,7 @@ public final class LoopRecovery implements RecoveryHost {
 
   private final LoopRecord record;
   private final boolean hasStoredRecord;
+  private final LogGaps gaps;
   private final StorageDirectory logDirectory;
   private final ClusterMap map;
   private final int endpoint;
@@ -44,6 +44,7 @@ public final class LoopRecovery implements RecoveryHost {
       int endpoint) {
     this.record = new LoopRecord(nodeDirectory, Endpoints.getLoopIndex(endpoint), executor);
     this.hasStoredRecord = record.loadFile();
+    this.gaps = new LogGaps(nodeDirectory, Endpoints.getLoopIndex(endpoint));
     this.logDirectory = logDirectory;
     this.map = map;
     this.endpoint = endpoint;
@@ -68,6 +69,7 @@ public final class LoopRecovery implements RecoveryHost {
 
   /** Follows opening the log, and returns the replicas by shard id. */
   public Map<Integer, RecoveredReplica> finishRecovery() {
+    gaps.writeFileIfChanged();
     record.hasLogCopy = LogCopy.hasFiles(logDirectory);
     record.flushedPositions.keySet().retainAll(replicas.keySet());
     replicas.forEach(
@@ -145,12 +147,8 @@ public final class LoopRecovery implements RecoveryHost {
   }
 
   @Override
-  public long recordGap(int groupId, long gapIndex) {
-    // The previous release cannot read a record with gaps.
-    if (gapIndex > 0 && map.getFormat().activeVersion() >= FormatRange.VERSION_7) {
-      record.gapIndexes.put(groupId, gapIndex);
-    }
-    return gapIndex > 0 ? gapIndex : record.gapIndexes.getOrDefault(groupId, 0L);
+  public long updateGapIndex(int groupId, long baseIndex, boolean hasGap) {
+    return gaps.updateGapIndex(groupId, baseIndex, hasGap);
   }
 
   private int getReplicaCount() {

@@ -98,6 +98,10 @@ final class RepairFaults {
     repairs.scheduleRepair(stall, rangeQueries::remove);
     if (Draws.drawChance(random, LOW_SPACE_PROBABILITY)) {
       List<MemoryEngine> engines = List.copyOf(members.getFirst().getDisk().engines());
+      cluster
+          .getScheduler()
+          .getTrace()
+          .recordEvent("fault." + FaultKind.LOW_DISK_SPACE, members.getFirst().getMachine());
       FaultInjector.setFreeBytes(engines, 0);
       repairs.scheduleRepair(
           stall, () -> FaultInjector.setFreeBytes(engines, FaultInjector.DISK_BYTES / 2));

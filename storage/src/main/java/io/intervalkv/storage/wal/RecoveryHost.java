@@ -32,13 +32,12 @@ public interface RecoveryHost {
   void recordLoss(Set<Integer> groupIds, CorruptStorageException cause);
 
   /**
-   * Records, before the log is used, that recovery may have skipped entries of a group through
-   * {@code gapIndex}. The log soon releases the segments that show this.
+   * Records, before the log is used, whether recovery may have skipped entries of a group through
+   * {@code baseIndex}. The log soon releases the segments that show this.
    *
-   * @param gapIndex 0 if this recovery has skipped none
-   * @return the latest positive {@code gapIndex} of the group in any opening, or 0
+   * @return the {@code baseIndex} of the latest opening with a gap, or 0
    */
-  default long recordGap(int groupId, long gapIndex) {
-    return gapIndex;
+  default long updateGapIndex(int groupId, long baseIndex, boolean hasGap) {
+    return hasGap ? baseIndex : 0;
   }
 }

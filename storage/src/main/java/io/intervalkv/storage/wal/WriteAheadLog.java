@@ -135,7 +135,7 @@ public final class WriteAheadLog implements AutoCloseable {
       remainingLoadedBytes -=
           recoverGroup(applied.getKey(), applied.getValue(), remainingLoadedBytes);
       boolean hasGap = recovery.getGapError() != null || group.getBaseIndex() != replayedBaseIndex;
-      group.gapIndex = host.recordGap(applied.getKey(), hasGap ? group.getBaseIndex() : 0);
+      group.gapIndex = host.updateGapIndex(applied.getKey(), group.getBaseIndex(), hasGap);
     }
     endRecord.openFile(recovery.getLastSequence(), storedEnd);
     if (host.isOnlyReplica()) {
