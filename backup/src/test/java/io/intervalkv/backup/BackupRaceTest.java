@@ -8,6 +8,7 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.protocol.Key;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes that complete and abandon one backup, in random orders of their store calls. */
 class BackupRaceTest extends ClusterFixture {
@@ -105,6 +107,36 @@ class BackupRaceTest extends ClusterFixture {
 
     assertThatThrownBy(() -> Backup.abandonBackup(() -> sharedSession, pausedStore, _ -> {}))
         .hasMessageContaining("holds a complete one, which was kept");
+    assertThat(BackupReader.verifyBackup(new BackupSource(store), SERIAL).rowCount()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a later backup in the same location has the same segment names",
+      withExceptions = TransferException.class)
+  void deletesNoSegmentOfALaterBackupWithADelayedRequest() throws Exception {
+    ObjectStore store = new MemoryStore();
+    BackupPlan.createPlan(database, store, TIMEOUT, SERIAL);
+    store.createObject(Manifest.formatSegmentName(0, 0), new byte[1]);
+    List<String> delayedNames = new ArrayList<>();
+    ObjectStore slowStore =
+        createProxy(
+            ObjectStore.class,
+            (method, arguments) -> {
+              if (method.getName().equals("deleteObject")
+                  && Backup.isSegment((String) arguments[0])) {
+                delayedNames.add((String) arguments[0]);
+                throw new InvocationTargetException(new IOException("no reply"));
+              }
+              return method.invoke(store, arguments);
+            });
+    assertThatThrownBy(() -> Backup.abandonBackup(() -> sharedSession, slowStore, _ -> {}))
+        .hasMessageContaining("repeat the command");
+    Backup.abandonBackup(() -> sharedSession, store, _ -> {});
+    Backup.createBackup(database, store, TIMEOUT, STARTING);
+
+    store.deleteObject(delayedNames.getFirst());
+
     assertThat(BackupReader.verifyBackup(new BackupSource(store), SERIAL).rowCount()).isEqualTo(3);
   }
 
