@@ -9,13 +9,14 @@
 | Rejected option | Reason |
 |---|---|
 | Delay each `putUntil` by the sum of recent steps | A shard cannot tell a step from an outage, so each outage would make later rows late |
-| Require the wall clock too | It is wrong during the step, and afterwards TTLs in the new time would be late by the step |
+| Only require the wall clock too | It is wrong during the step, and afterwards TTLs in the new time would be late by the step |
 | Order the index by expiry time | Each pass after a step would read all protected entries again |
 | A second index by key | Doubles the cost of every TTL |
 
-A time that the transaction has not read stays a plain cluster time. So `putUntil` with the wall clock's time is still early while the cluster time is ahead.
+The first fix left the tester's second case: `putUntil` with the application's wall clock plus 30 minutes, which the cluster time had passed. Such an entry now also waits for the leader's wall clock.
+That is checked in each pass instead of being stored, so a wall clock that is behind delays rows only while it is. Meanwhile each pass reads those entries again.
 
-**Test.** `RowExpiryTest.keepsTheRestOfATtlThroughUpdatesAfterAStepOfTheClusterTime`.
+**Tests.** `RowExpiryTest.keepsTheRestOfATtlThroughUpdatesAfterAStepOfTheClusterTime` and `waitsForTheWallClockWhileTheClusterTimeIsAhead`.
 
 **Cost.** The leader loads the value of a row that was written again, when an earlier entry of it is due.
 

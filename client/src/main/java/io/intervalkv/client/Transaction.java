@@ -80,9 +80,9 @@ public interface Transaction extends ReadView {
   void put(Key key, byte[] value, Duration ttl);
 
   /**
-   * Like {@link #put(Key, byte[], Duration)} with a cluster time, which may have passed. A row
-   * keeps the rest of its TTL if this gets the {@link VersionedValue#expiryTime} that this
-   * transaction has read.
+   * Like {@link #put(Key, byte[], Duration)} with a time, which may have passed. A row keeps the
+   * rest of its TTL if this gets the {@link VersionedValue#expiryTime} that this transaction has
+   * read.
    */
   void putUntil(Key key, byte[] value, Instant expiryTime);
 

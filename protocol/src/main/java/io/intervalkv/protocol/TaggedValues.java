@@ -62,6 +62,10 @@ public final class TaggedValues {
     tagged[0] = KEPT_EXPIRY_TAG;
   }
 
+  public static boolean hasTtl(byte[] tagged) {
+    return isExpiring(tagged) && tagged[0] == TTL_TAG;
+  }
+
   public static boolean isExpiryKept(byte[] tagged) {
     return isExpiring(tagged) && tagged[0] == KEPT_EXPIRY_TAG;
   }
@@ -112,7 +116,7 @@ public final class TaggedValues {
    * Returns any other value itself.
    */
   public static byte @Nullable [] resolveTtl(byte @Nullable [] tagged, long commitMicros) {
-    if (tagged == null || !isExpiring(tagged) || tagged[0] != TTL_TAG) {
+    if (tagged == null || !hasTtl(tagged)) {
       return tagged;
     }
     ByteBuffer row = ByteBuffer.wrap(tagged.clone());
@@ -132,7 +136,7 @@ public final class TaggedValues {
         tagged == null ? null : convertToFormat(tagged, writer.getFormatVersion()));
   }
 
-  /** Returns the expiry time of a row for which {@link #isExpiring} holds. */
+  /** Returns the expiry time or the TTL of a value for which {@link #isExpiring} holds. */
   public static long decodeExpiry(byte[] tagged) {
     return ByteBuffer.wrap(tagged).getLong(1);
   }

@@ -189,6 +189,24 @@ class RowExpiryTest extends ScriptedClusterFixture {
   }
 
   @Test
+  void waitsForTheWallClockWhileTheClusterTimeIsAhead() {
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(3_600_000_000L));
+    advanceTime(Duration.ofSeconds(60));
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(0));
+    Instant expiryTime = convertToTime(client.getMachine().getWallClockMicros()).plus(TTL);
+    assertThat(convertToTime(readRow(key).validThrough())).isAfter(expiryTime);
+
+    commitWrites(
+        transaction -> {
+          transaction.putUntil(key, VALUE, expiryTime);
+          transaction.put(keys.getLast(), VALUE, TTL);
+        });
+
+    assertExpiresAfter(TTL.minusSeconds(1), MAX_DELAY.plusSeconds(1));
+    assertThat(readRow(keys.getLast()).typedValue()).isNull();
+  }
+
+  @Test
   void deletesARowThatWasWrittenTwiceWithOneExpiryTime() {
     commitWrites(transaction -> transaction.put(key, VALUE));
     Instant expiryTime = convertToTime(database.getSessionToken().version()).plus(TTL);

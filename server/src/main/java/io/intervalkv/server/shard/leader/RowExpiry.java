@@ -115,6 +115,8 @@ final class RowExpiry {
 
   private void processPage(ScanRange range, RowPage page, long elapsedMicros) {
     long nowMicros = loopContext.getPastClusterMicros();
+    // The cluster time stays ahead after the wall clocks were.
+    long wallMicros = Math.min(nowMicros, loopContext.getEventLoop().getWallClockMicros());
     List<ExpiryEntry> dueEntries = new ArrayList<>();
     Key lastKey = page.lastKey();
     for (ScannedRow row : page.rows()) {
@@ -123,7 +125,7 @@ final class RowExpiry {
         retainEntry(entry.position().dueMicros());
         lastKey = null;
         break;
-      } else if (entry.expiryMicros() > nowMicros) {
+      } else if (entry.expiryMicros() > (entry.isAbsolute() ? wallMicros : nowMicros)) {
         retainEntry(entry.position().dueMicros());
       } else {
         dueEntries.add(entry);
@@ -181,9 +183,7 @@ final class RowExpiry {
             || (value != null
                 && TaggedValues.isExpiring(value)
                 && TaggedValues.decodeExpiry(value) == entry.expiryMicros())) {
-          ExpiryEntry current =
-              new ExpiryEntry(entry.position(), entry.key(), row.version(), entry.expiryMicros());
-          if (currentEntries.putIfAbsent(entry.key(), current) != null) {
+          if (currentEntries.putIfAbsent(entry.key(), entry.withVersion(row.version())) != null) {
             retainEntry(entry.position().dueMicros());
           }
         } else if (row.isAbsent() || value != null) {

@@ -11,8 +11,10 @@ import io.intervalkv.protocol.codec.Encodable;
  * value of a row of the {@link ExpiryIndex}.
  *
  * @param expiryMicros the cluster time before which the row must stay
+ * @param isAbsolute whether the writer has passed that time, probably from its wall clock
  */
-public record ExpiryEntry(Position position, Key key, long version, long expiryMicros) {
+public record ExpiryEntry(
+    Position position, Key key, long version, long expiryMicros, boolean isAbsolute) {
   /**
    * The order of the index.
    *
@@ -31,18 +33,27 @@ public record ExpiryEntry(Position position, Key key, long version, long expiryM
     }
   }
 
+  public ExpiryEntry withVersion(long rowVersion) {
+    return new ExpiryEntry(position, key, rowVersion, expiryMicros, isAbsolute);
+  }
+
   byte[] encodeRow() {
     BinaryWriter writer = new BinaryWriter();
     position.encode(writer);
     key.encode(writer);
     writer.writeLong(version);
     writer.writeLong(expiryMicros);
+    writer.writeBoolean(isAbsolute);
     return TaggedValues.encodeByteString(writer.toByteArray());
   }
 
   public static ExpiryEntry decodeRow(byte[] row) {
     BinaryReader reader = new BinaryReader(TaggedValues.decodeByteString(row));
     return new ExpiryEntry(
-        Position.decode(reader), Key.decode(reader), reader.readLong(), reader.readLong());
+        Position.decode(reader),
+        Key.decode(reader),
+        reader.readLong(),
+        reader.readLong(),
+        reader.readBoolean());
   }
 }

@@ -59,12 +59,13 @@ public final class ExpiryIndex {
     for (ShardCommand.PendingWrite write : writes) {
       byte[] value = write.value();
       if (value != null && TaggedValues.isExpiring(value) && !TaggedValues.isExpiryKept(value)) {
-        long expiryMicros = TaggedValues.decodeExpiry(value);
+        boolean isAbsolute = !TaggedValues.hasTtl(value);
+        long expiryMicros = TaggedValues.decodeExpiry(value) + (isAbsolute ? 0 : nowMicros);
         long dueMicros = elapsedMicros + Math.max(0, expiryMicros - nowMicros) + MARGIN_MICROS;
         ExpiryEntry.Position position = new ExpiryEntry.Position(dueMicros, nextSequence++);
         records.putRecord(
             createKey(position),
-            new ExpiryEntry(position, write.key(), version, expiryMicros).encodeRow());
+            new ExpiryEntry(position, write.key(), version, expiryMicros, isAbsolute).encodeRow());
         minNewDueMicros = Math.min(minNewDueMicros, dueMicros);
       }
     }
