@@ -34,7 +34,8 @@ The direct query costs up to 10,000 requests a second for each session, which wo
 - A paused virtual machine stops the clock that it trusts, which is one of the known faults.
 
 The price is the latency of the slowest shard, for each default snapshot, and up to 1 s at the start of an outage. Read-write transactions, and so the customer's reservations, pay nothing.
-`FIRST_READ` keeps the old cost, and is exact for a snapshot with one call. No real cluster of this size was measured.
+`FIRST_READ` keeps the old cost, and is exact for a snapshot with one call. No real cluster of this size was measured. Neither was an overload, in which sessions ask the shards that miss a collector's 100 ms themselves.
+A group that is cut off and over 10 s ahead makes the others refuse the versions of all sessions that have asked it.
 
 The first version ran one round at a time, in the session and in the collector. Its delayed p50 was 113 and 117 ms, above the direct query's 72. A round now delays the next by at most 10 ms.
 
@@ -84,4 +85,4 @@ Seeds with time errors let raw clocks jump and stop, cut the affected group off,
 | Two disjoint groups | 0 of 100 |
 | The groups are cut apart, and half of the transactions are followed by a write and a snapshot | 7 of 100 |
 
-Acknowledgements and watermarks carry the time too, and so had repaired each error within milliseconds.
+Presumably acknowledgements and watermarks, which carry the time too, had repaired each error first. With the fix, none of 700 seeds had a stale read. One of them hung after several confirmations of disks.
