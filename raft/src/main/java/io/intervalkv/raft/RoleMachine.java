@@ -126,7 +126,7 @@ final class RoleMachine {
         }
       }
       case TimeoutNow _ -> {
-        if (leader == null && canCampaign()) {
+        if (leader == null && canCampaign() && isLogAboveVoteFloor()) {
           startElection(/* hasConfirmedSupporter= */ false);
         }
       }
@@ -327,14 +327,20 @@ final class RoleMachine {
    * that log is committed or, without a usable state machine, until another voter holds it.
    */
   private boolean canCampaign() {
-    return context.log.getEntries().getLastTerm() >= context.termState.getVoteFloorTerm()
-        && switch (context.stateMachineStatus) {
-          case APPLYING ->
-              hasRefusedCandidate
-                  || (context.isVoter(context.memberId) && !context.isStateIncomplete);
-          case SNAPSHOT_REQUIRED -> hasRefusedCandidate;
-          case INSTALLING_SNAPSHOT -> false;
-        };
+    return switch (context.stateMachineStatus) {
+      case APPLYING ->
+          hasRefusedCandidate || (context.isVoter(context.memberId) && !context.isStateIncomplete);
+      case SNAPSHOT_REQUIRED -> hasRefusedCandidate;
+      case INSTALLING_SNAPSHOT -> false;
+    };
+  }
+
+  /**
+   * Any other log must not win. It still sends pre-votes, since the members with longer logs may
+   * campaign only after they have refused one.
+   */
+  private boolean isLogAboveVoteFloor() {
+    return context.log.getEntries().getLastTerm() >= context.termState.getVoteFloorTerm();
   }
 
   private void startPreVoteIfLeaderless(long term) {
@@ -382,7 +388,7 @@ final class RoleMachine {
   }
 
   private void concludeElection() {
-    if (election == null || !election.isWon()) {
+    if (election == null || !election.isWon() || !isLogAboveVoteFloor()) {
       return;
     }
     if (election.isPreVote()) {

@@ -34,4 +34,29 @@ class StatelessLeaderTest {
     assertThat(cluster.waitForLeader()).isIn(currentMembers);
     cluster.listMembers().forEach(member -> cluster.waitUntilApplied(member, index));
   }
+
+  /** The only complete member has promised to vote for no log as short as its own. */
+  @Test
+  void campaignsBesideACompleteMemberBelowItsVoteFloor() {
+    SimulatedCluster group = new SimulatedCluster(3);
+    SimulatedMember firstLeader = group.waitForLeader();
+    SimulatedMember lagging = group.listOtherMembers(firstLeader).getFirst();
+    SimulatedMember leader = group.listOtherMembers(firstLeader).getLast();
+    group.isolateMember(lagging.id);
+    assertThat(firstLeader.replica.transferLeadership(leader.id)).isTrue();
+    group.waitUntil(leader.replica::isAcceptingProposals);
+    long index = group.proposeCommands(leader, 1, 10);
+    group.waitUntilApplied(leader, index);
+
+    group.isConfirmingDisks = false;
+    group.listMembers().forEach(member -> group.crashMember(member, 0));
+    long term = leader.replica.getTerm();
+    lagging.disk.hardState = new HardState(term, 0, term);
+    group.listOtherMembers(lagging).forEach(member -> member.disk.isIncomplete = true);
+    group.repairDurationMillis = Integer.MAX_VALUE;
+    group.unblockLinks();
+    group.listMembers().forEach(member -> group.startMember(member.id, member.disk));
+
+    group.waitUntilApplied(group.waitForLeader(), index);
+  }
 }
