@@ -33,6 +33,7 @@ A term has 32 bits of wall-clock seconds, 11 random bits and 20 bits that count 
 | Another history's log stops a process only if it names the direct successor of its admission | Indexes show nothing across histories. For any other admission the process recovers again, because its own was discarded |
 | A new history resets the secured index, and a reset of the log lowers its flushed index | Both would otherwise release entries that reuse those indexes |
 | The position that peers remember of a confirmed log rises to the history number | The returning member remembers the lost, higher one, and would call that disk old at its next start |
+| A leader whose membership is behind the map [repeats the move](bugs/confirmation-discards-completed-move.md) | The map outlives a discarded log on the other nodes |
 | A node refuses a map that would delete a majority of a shard by undoing its moves | See the limits |
 | The map's epoch rises to the metadata shard's history number | Nodes adopt the highest epoch, so a returning node would spread a discarded map. The time's epochs are random, and needed nothing |
 

@@ -7,16 +7,21 @@ import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.metadata.MembershipSettings;
+import io.intervalkv.simulation.check.PlacementConvergence;
+import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A false confirmation of the metadata shard discards maps that other shards have followed. */
+/** A false confirmation discards moves: from the logs of their shards, or from the map. */
 class DiscardedMoveTest {
   private final SimulatedCluster cluster =
       SimulatedCluster.startCluster(
@@ -63,31 +68,85 @@ class DiscardedMoveTest {
     assertThat(cluster.getNodes()).allMatch(SimulatedNode::isRecovered);
   }
 
+  /**
+   * The map survives on the other nodes, and only the logs lose the moves. Without its targets, a
+   * shard needs further moves, also back to the source.
+   */
+  @ParameterizedTest
+  @CsvSource({"true,false", "false,false", "false,true"})
+  void repeatsAMoveThatOnlyTheMapRemembers(boolean isTargetReturning, boolean isSourceActive) {
+    SimulatedNode victim = metadataHosts.get(0);
+    SimulatedNode staleNode = metadataHosts.get(1);
+    SimulatedNode source = metadataHosts.get(2);
+    staleNode.cutPower();
+    advanceSeconds(1);
+    SimulatedDisk backup = victim.getDisk().copyBlocks();
+    drainNode(source);
+    advanceSeconds(2);
+    List<SimulatedNode> targets =
+        new ArrayList<>(listHosts(cluster.findLatestMap().orElseThrow().getMetadataShard()));
+    targets.removeAll(metadataHosts);
+    SimulatedNode target = targets.getFirst();
+
+    target.cutPower();
+    victim.replaceDisk(backup);
+    confirmNodes(List.of(victim, staleNode));
+    if (isSourceActive) {
+      setNodeState(source, NodeState.ACTIVE);
+    }
+    if (isTargetReturning) {
+      target.start();
+    } else {
+      target.loseMachine();
+    }
+
+    cluster.waitUntil(
+        "a rebuild",
+        () ->
+            isTargetReturning
+                || cluster
+                    .findLatestMap()
+                    .orElseThrow()
+                    .listHostedShards(target.findMember(firstMap).orElseThrow().nodeId())
+                    .isEmpty());
+    PlacementConvergence.waitForConvergence(cluster);
+    new ReplicaComparator(cluster).waitForConvergence();
+  }
+
+  private void drainNode(SimulatedNode node) {
+    setNodeState(node, NodeState.DRAINING);
+    cluster.waitUntil("the drain", () -> node.getReplicas().isEmpty());
+  }
+
+  private void setNodeState(SimulatedNode node, NodeState state) {
+    ClusterMap map = cluster.findLatestMap().orElseThrow();
+    Request.SetNodeState request =
+        new Request.SetNodeState(node.findMember(map).orElseThrow().nodeId(), state);
+    cluster.waitForResult(
+        cluster.startClient().sendMembershipRequest(map, request, Duration.ofSeconds(10)));
+  }
+
+  private void confirmNodes(List<SimulatedNode> survivors) {
+    survivors.forEach(SimulatedNode::start);
+    advanceSeconds(5);
+    survivors.forEach(SimulatedNode::confirmDisk);
+    cluster.waitUntil("a metadata leader", () -> cluster.findLeader(0).isPresent());
+    advanceSeconds(2);
+  }
+
   /** Returns the last discarded map, once all nodes have run for a while. */
   private ClusterMap discardDrains(List<SimulatedNode> drainedNodes) {
     SimulatedNode victim = metadataHosts.get(0);
     SimulatedNode staleNode = metadataHosts.get(1);
     staleNode.cutPower();
     SimulatedDisk backup = victim.getDisk().copyBlocks();
-    for (SimulatedNode node : drainedNodes) {
-      Request.SetNodeState drain =
-          new Request.SetNodeState(
-              node.findMember(firstMap).orElseThrow().nodeId(), NodeState.DRAINING);
-      cluster.waitForResult(
-          cluster.startClient().sendMembershipRequest(firstMap, drain, Duration.ofSeconds(10)));
-      cluster.waitUntil("the drain", () -> node.getReplicas().isEmpty());
-    }
+    drainedNodes.forEach(this::drainNode);
     advanceSeconds(2);
     ClusterMap discardedMap = cluster.findLatestMap().orElseThrow();
 
     cluster.getNodes().forEach(SimulatedNode::cutPower);
     victim.replaceDisk(backup);
-    List<SimulatedNode> survivors = List.of(victim, staleNode);
-    survivors.forEach(SimulatedNode::start);
-    advanceSeconds(5);
-    survivors.forEach(SimulatedNode::confirmDisk);
-    cluster.waitUntil("a metadata leader", () -> cluster.findLeader(0).isPresent());
-    advanceSeconds(2);
+    confirmNodes(List.of(victim, staleNode));
     cluster.getNodes().forEach(SimulatedNode::start);
     advanceSeconds(20);
     return discardedMap;

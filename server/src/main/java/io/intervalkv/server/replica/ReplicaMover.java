@@ -76,7 +76,9 @@ final class ReplicaMover {
   void advanceMove(ShardInfo shard, long nowNanos) {
     Membership membership = raft.getMembership();
     ReplicaMove move = shard.move();
-    if (move != null && findReadyFollower(move.target()) == null) {
+    ReplicaMove discardedMove = findDiscardedMove(shard, membership);
+    ReplicaMove activeMove = discardedMove != null ? discardedMove : move;
+    if (activeMove != null && findReadyFollower(activeMove.target()) == null) {
       markerIndex = 0;
     }
     if (!raft.isMembershipCommitted()) {
@@ -86,8 +88,45 @@ final class ReplicaMover {
       transferLeadership(shard, nowNanos);
     } else if (membership.isJoint()) {
       changeMembership(membership.finishReplacement(), "move_joint_exits");
+    } else if (discardedMove != null) {
+      repeatMove(discardedMove, membership, nowNanos);
     } else if (move != null && membership.generation() <= shard.generation()) {
       advanceLearner(shard, move, membership, nowNanos);
+    }
+  }
+
+  /**
+   * Returns a move that the map has completed, but that a confirmation has removed from the log. A
+   * deposed leader also finds one, and cannot commit it.
+   */
+  private static @Nullable ReplicaMove findDiscardedMove(ShardInfo shard, Membership membership) {
+    ReplicaMove move = shard.move();
+    if (membership.generation()
+            >= (move == null ? shard.generation() : getStartGeneration(shard, move))
+        || membership.voters().containsAll(shard.replicas())
+        // The present move replaces the missing voter, which may never return.
+        || (move != null && !move.isCancelled() && !membership.voters().contains(move.source()))) {
+      return null;
+    }
+    return new ReplicaMove(
+        findFirstAbsent(membership.voters(), shard.replicas()),
+        findFirstAbsent(shard.replicas(), membership.voters()),
+        /* isCancelled= */ false);
+  }
+
+  private static int findFirstAbsent(List<Integer> ids, List<Integer> excludedIds) {
+    return ids.stream().filter(id -> !excludedIds.contains(id)).findFirst().orElseThrow();
+  }
+
+  /** The generation stays behind that of the map, so that any later leader continues. */
+  private void repeatMove(ReplicaMove move, Membership membership, long nowNanos) {
+    if (membership.learners().contains(move.target())) {
+      promoteIfCaughtUp(move.source(), move.target(), membership, nowNanos);
+    } else {
+      restartObservation();
+      changeMembership(
+          membership.withLearners(List.of(move.target()), membership.generation()),
+          "move_repetitions");
     }
   }
 
@@ -143,6 +182,11 @@ final class ReplicaMover {
             shard,
             true,
             move.isCancelled() ? "move_late_cancel_reports" : "move_completion_reports");
+      } else if (membership.generation() < getStartGeneration(shard, move)) {
+        // The move reverses one that a confirmation has discarded.
+        changeMembership(
+            membership.withLearners(List.of(), getStartGeneration(shard, move)),
+            "move_repetitions");
       }
     } else if (membership.generation() < shard.generation()) {
       restartObservation();
@@ -162,7 +206,11 @@ final class ReplicaMover {
     } else if (move.isCancelled()) {
       reportMove(shard, false, "move_cancel_reports");
     } else {
-      promoteIfCaughtUp(move, membership, nowNanos);
+      int sourceId =
+          membership.voters().contains(move.source())
+              ? move.source()
+              : findFirstAbsent(membership.voters(), shard.replicas());
+      promoteIfCaughtUp(sourceId, move.target(), membership, nowNanos);
     }
   }
 
@@ -170,12 +218,12 @@ final class ReplicaMover {
    * The target's log is written in order, so its acknowledgement of the marker also shows that the
    * end of its recovery is durable. A crash then does not cost the shard a voter.
    */
-  private void promoteIfCaughtUp(ReplicaMove move, Membership membership, long nowNanos) {
-    FollowerStatus target = findReadyFollower(move.target());
+  private void promoteIfCaughtUp(int sourceId, int targetId, Membership membership, long nowNanos) {
+    FollowerStatus target = findReadyFollower(targetId);
     if (target == null) {
       return;
     }
-    Membership joint = membership.startReplacement(move.source(), move.target());
+    Membership joint = membership.startReplacement(sourceId, targetId);
     if (markerIndex != 0 && target.matchIndex() >= markerIndex && raft.canChangeMembership(joint)) {
       boolean isTimely = nowNanos <= markerDeadlineNanos;
       markerIndex = 0;
@@ -190,7 +238,7 @@ final class ReplicaMover {
           nowNanos
               + (lateMarkerCount + 1)
                   * MARKER_TIMEOUT_COUNT
-                  * peers.getPeer(move.target()).getDetector().getElectionTimeoutNanos();
+                  * peers.getPeer(targetId).getDetector().getElectionTimeoutNanos();
     }
   }
 
