@@ -12,9 +12,14 @@ import io.intervalkv.history.TransactionRecord;
 import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.Frame;
+import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Draws;
+import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.SimulationFailure;
+import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedScenario {
   private static final Duration PIN_DURATION = Duration.ofSeconds(3);
+  private static final Duration MIN_TIME_FRAME_DELAY = Duration.ofMillis(40);
   private static final Duration UNLIMITED_RETENTION = Duration.ofDays(1);
 
   private final SimulatedCluster cluster;
@@ -63,6 +69,31 @@ public final class FeedScenario {
     this.retention =
         random.nextInt(3) == 0 ? UNLIMITED_RETENTION : Draws.drawDuration(random, 500, 5000);
     this.startNanos = scheduler.getNowNanos();
+    if (random.nextBoolean()) {
+      List<Machine> machines =
+          Draws.drawSubset(random, cluster.getNodes(), cluster.getNodes().size() / 2).stream()
+              .map(SimulatedNode::getMachine)
+              .toList();
+      delayTimeFrames(
+          cluster
+              .getNetwork()
+              .holdFrames(
+                  frame ->
+                      frame.purpose() == Handshake.Purpose.TIME
+                          && machines.contains(frame.source())),
+          List.of());
+    }
+  }
+
+  /** A node whose queries are late selects versions that a change can reveal before they pass. */
+  private void delayTimeFrames(FrameRule rule, List<Frame> dueFrames) {
+    if (workload.isStopped()) {
+      rule.releaseFrames();
+      return;
+    }
+    rule.deliverFrames(dueFrames::contains);
+    List<Frame> heldFrames = rule.getHeldFrames();
+    scheduler.schedule(MIN_TIME_FRAME_DELAY.toNanos(), () -> delayTimeFrames(rule, heldFrames));
   }
 
   /** One fault makes one disk short, and ends before another voter counts as absent. */
