@@ -73,5 +73,5 @@ An application that reconnects by itself [reached the new cluster first](bugs/re
 | `init` takes the lock as its last step | The shards serve before that, and a killed `init` leaves them open |
 | **A constant flag in the map, from the founding map on** | Chosen. The objection to a flag above does not apply, because every map has it. A shard without a record then counts as locked |
 
-The initial lock is the phase `CHECKING` without a backup. `--abandon` returns such a cluster to it, and never unlocks it: a repeated command would otherwise reopen the gap. `init` sends the flag only if it is set,
+The initial lock is the phase `CHECKING` without a backup. `--abandon` returns such a cluster to it, and never unlocks it: a repeated command would otherwise reopen the gap. At first only the tool did that, and a tester unlocked the cluster with the tool of 0.3.0; now the leader does too. `init` sends the flag only if it is set,
 so a node of format 6 refuses the request.

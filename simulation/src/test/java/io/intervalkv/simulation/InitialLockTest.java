@@ -12,6 +12,7 @@ import io.intervalkv.client.status.ReplicaDetails;
 import io.intervalkv.client.tooling.RestoreRun;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RestoreRecord;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -22,6 +23,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster that {@code init --for-restore} has formed. */
 class InitialLockTest {
@@ -75,6 +78,31 @@ class InitialLockTest {
 
     restoreBackup("monday");
     assertThat(cluster.waitForResult(connect().beginTransaction().getAsync(KEY))).isPresent();
+  }
+
+  /** These are the records with which the tool of release 0.3.0 abandons a restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysLockedAfterARecordThatUnlocksTheEmptyCluster(boolean hasStarted) {
+    if (hasStarted) {
+      cluster.waitForResult(createRun().beginWriting("damaged", "/damaged", false));
+    }
+    RestoreRecord record = cluster.waitForResult(createRun().beginDeleting());
+    Request request =
+        new Request.UpdateRestore(
+            new RestoreRecord(
+                record.sequenceNumber() + 1,
+                RestoreRecord.Phase.NONE,
+                record.jobId(),
+                1,
+                0,
+                record.backupId(),
+                record.path()));
+
+    cluster.waitForResult(cluster.startClient().sendRequest(connect().getClusterMap(), 1, request));
+
+    assertApplicationRefused();
+    restoreBackup("monday");
   }
 
   private void restoreBackup(String backupId) {

@@ -62,6 +62,11 @@ public record RestoreRecord(
     return phase == Phase.CHECKING && backupId.isEmpty();
   }
 
+  /** Returns a copy for which {@link #isAwaitingBackup} holds. */
+  public RestoreRecord withAwaitedBackup() {
+    return new RestoreRecord(sequenceNumber, Phase.CHECKING, jobId, runId, minVersion, "", "");
+  }
+
   /** Returns the record that applies to a shard of {@code map} which stores this one. */
   public RestoreRecord applyInitialLock(ClusterMap map) {
     return sequenceNumber == 0 && map.isRestoreRequired() ? INITIAL_LOCK : this;

@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -26,12 +27,14 @@ final class RestoreLock {
 
   private final CommandLog log;
   private final VersionBounds bounds;
+  private final boolean isRestoreRequired;
   private RestoreRecord record;
 
-  RestoreLock(CommandLog log, VersionBounds bounds, RestoreRecord record) {
+  RestoreLock(CommandLog log, VersionBounds bounds, RestoreRecord storedRecord, ClusterMap map) {
+    this.isRestoreRequired = map.isRestoreRequired();
     this.log = log;
     this.bounds = bounds;
-    this.record = record;
+    this.record = storedRecord.applyInitialLock(map);
   }
 
   /** Returns the reason to refuse {@code request}, or null. Requests that end work always pass. */
@@ -72,7 +75,12 @@ final class RestoreLock {
   /** Also logs an unchanged record, whose commit proves that the reply is not stale. */
   void logRecord(RestoreRecord newRecord, Responder responder) {
     if (newRecord.sequenceNumber() > record.sequenceNumber()) {
-      record = newRecord;
+      // The tool of release 0.3.0 unlocks after each abandonment. It copies only what it gets back.
+      boolean isEmpty = record.isAwaitingBackup() || record.phase() == RestoreRecord.Phase.DELETING;
+      record =
+          isRestoreRequired && isEmpty && newRecord.phase() == RestoreRecord.Phase.NONE
+              ? newRecord.withAwaitedBackup()
+              : newRecord;
     }
     Reply reply = new Reply.RestoreReply(record);
     bounds.logBarrier(record.minVersion());

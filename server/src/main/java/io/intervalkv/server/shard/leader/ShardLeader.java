@@ -116,9 +116,7 @@ final class ShardLeader implements LeaderService {
 
     retentionClock = new RetentionClockDriver(context, term, settings, stateMachine, attempts, log);
     pins = new PinTable(context, shardId, log, bounds, attempts, retentionClock, stateMachine);
-    restoreLock =
-        new RestoreLock(
-            log, bounds, stateMachine.getRestore().applyInitialLock(context.getClusterMap()));
+    restoreLock = new RestoreLock(log, bounds, stateMachine.getRestore(), context.getClusterMap());
     contention = new ContentionTracker(eventLoop);
     diagnostics = new LeaderDiagnostics(context, shardId, attempts);
     DecisionRecorder decisions = new DecisionRecorder(context, ledger, roundTrip, diagnostics);
