@@ -124,6 +124,14 @@ intermediate version, and against a snapshot. 290 seeds passed at the first atte
 | The leader does not raise the shard's read version | 1 |
 | A page omits every 50th record | 7 |
 
+`FeedProbe` creates up to 31 further feeds in such a seed, and writes to each at once. With one fix reverted:
+
+| Reverted fix | Failed seeds |
+|---|---:|
+| The start of a cursor | 3 of 60 with errors of the cluster time, and 0 of 100 without |
+| A shortage of one disk | 3 of those 160 |
+| The wait before a page | 0 of 200; then 8 of 400, once the time queries of half of the nodes were delayed |
+
 `verify` makes the same comparison with snapshots. It ran only for the length of `VerificationRunTest`.
 
 ## Left open

@@ -12,6 +12,9 @@
 **Fix.** Once a position has advanced, a call ends without the shards that the router knows as unavailable, or that time out. Only one pending request may exceed its share of the page; the others get an empty page, and take turns.
 A shard with a backlog is read again within the call, so one busy shard among hundreds gets more than a sixteenth of it. The gateway charges the largest possible page.
 
-**Tests.** `ChangeFeedTest.deliversTheChangesOfOtherShardsWhileOneDoesNotAnswer`, `boundsPagesOfTheLargestValues` and `fillsAPageFromOneBusyShard`.
+A second tester found that this helped only with a backlog: a caught-up consumer waited for the dead shard until its timeout. A waiting call now reads the other shards again every 250 ms.
+The first version also gave the first shard the large request blindly, and waited for it even if it was dead.
+
+**Tests.** `ChangeFeedTest.returnsAChangeThatArrivesWhileItWaitsForAnotherShard`, `ChangeFeedTest.deliversTheChangesOfOtherShardsWhileOneDoesNotAnswer`, `boundsPagesOfTheLargestValues` and `fillsAPageFromOneBusyShard`.
 
 **Cost.** A large value takes one more round trip, and such values are read one at a time. The gateway admits a sixth as many concurrent `ReadChanges` calls. The bound needs format 7.

@@ -31,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChangeFeedTest extends ScriptedClusterFixture {
   private static final String NAMESPACE = Key.DEFAULT_NAMESPACE;
@@ -247,6 +249,24 @@ class ChangeFeedTest extends ScriptedClusterFixture {
 
     outage.releaseFrames();
     assertThat(readChanges(Duration.ofSeconds(1))).map(Change::key).containsExactly(keys.getLast());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void returnsAChangeThatArrivesWhileItWaitsForAnotherShard(int silentShardId) {
+    Key key = keys.get(2 - silentShardId);
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame -> frame.message() instanceof RequestFrame && frame.hasShard(silentShardId));
+    CompletableFuture<ChangePage> page = readPageAsync(cursor);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+
+    commitWrites(transaction -> transaction.put(key, VALUE));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+
+    assertThat(page).isCompleted();
+    assertThat(page.join().changes()).map(Change::key).containsExactly(key);
   }
 
   @Test

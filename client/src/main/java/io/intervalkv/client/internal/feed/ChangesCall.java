@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -63,10 +64,13 @@ final class ChangesCall {
   /** The only pending position whose page may exceed its share of {@link #targetBytes}. */
   private @Nullable Position excessPosition;
 
+  /** The first one that was requested. Its large value has priority, so that each gets its turn. */
+  private @Nullable Position firstPosition;
+
   private @Nullable RuntimeException timeoutFailure;
   private EventLoop.@Nullable Timer outageTimer;
   private long receivedBytes;
-  private boolean isFirstRequest = true;
+  private boolean hasRequestedExcess;
   private boolean hasAdvanced;
   private boolean isFinished;
 
@@ -98,6 +102,11 @@ final class ChangesCall {
   }
 
   private void checkOutages() {
+    if (!hasAdvanced && pendingPositions.stream().anyMatch(this::isUnavailable)) {
+      // A change that has arrived on another shard meanwhile ends the wait.
+      unreadPositions.addAll(caughtUpPositions);
+      caughtUpPositions.clear();
+    }
     continueCall();
     if (!isFinished && !session.isClosed()) {
       outageTimer = session.schedule(OUTAGE_CHECK_NANOS, this::checkOutages);
@@ -107,11 +116,7 @@ final class ChangesCall {
   private void continueCall() {
     boolean hasRequested = true;
     while (hasRequested) {
-      hasRequested =
-          !isFinished
-              && receivedBytes < targetBytes
-              && countAwaitedPages() < MAX_PENDING_COUNT
-              && tryTakePosition();
+      hasRequested = !isFinished && countAwaitedPages() < MAX_PENDING_COUNT && tryTakePosition();
     }
     if (!isFinished && (hasAdvanced ? countAwaitedPages() == 0 : pendingPositions.isEmpty())) {
       finishCall();
@@ -127,8 +132,11 @@ final class ChangesCall {
 
   /** Requests or postpones one position. Returns false if none is due. */
   private boolean tryTakePosition() {
-    if (!oversizedPositions.isEmpty() && excessPosition == null) {
+    if (isExcessDue()) {
+      hasRequestedExcess = true;
       requestPage(oversizedPositions.removeFirst(), /* allowsExcess= */ true);
+    } else if (receivedBytes >= targetBytes) {
+      return false;
     } else if (!backloggedPositions.isEmpty() && session.getNowNanos() - rereadEndNanos < 0) {
       requestPage(backloggedPositions.removeFirst(), /* allowsExcess= */ false);
     } else if (!unreadPositions.isEmpty()) {
@@ -136,8 +144,8 @@ final class ChangesCall {
       if (isUnavailable(position)) {
         unavailablePositions.add(position);
       } else {
-        // So each large value gets its turn, although other shards fill every page.
-        requestPage(position, isFirstRequest && !session.hasOutage(findShard(position).shardId()));
+        firstPosition = Objects.requireNonNullElse(firstPosition, position);
+        requestPage(position, /* allowsExcess= */ false);
       }
     } else if (!unavailablePositions.isEmpty() && !hasAdvanced && countAwaitedPages() == 0) {
       requestPage(unavailablePositions.removeFirst(), /* allowsExcess= */ false);
@@ -147,8 +155,18 @@ final class ChangesCall {
     return true;
   }
 
+  /**
+   * Only a shard that has just answered gets that request, for which the call waits in any case.
+   */
+  private boolean isExcessDue() {
+    return !oversizedPositions.isEmpty()
+        && excessPosition == null
+        && (receivedBytes < targetBytes || !hasRequestedExcess)
+        && pendingPositions.stream()
+            .noneMatch(position -> position.equals(firstPosition) && !isUnavailable(position));
+  }
+
   private void requestPage(Position position, boolean allowsExcess) {
-    isFirstRequest = false;
     pendingPositions.add(position);
     excessPosition = allowsExcess ? position : excessPosition;
     Replies.requestReply(
@@ -189,7 +207,11 @@ final class ChangesCall {
   private void addPage(Position position, Reply.FeedPage page) {
     if (receivedBytes - targetBytes >= MAX_EXCESS_BYTES
         || (page.nextSequence() == position.sequence() && !page.isAtEnd())) {
-      oversizedPositions.add(position);
+      if (position.equals(firstPosition)) {
+        oversizedPositions.addFirst(position);
+      } else {
+        oversizedPositions.addLast(position);
+      }
       return;
     }
     for (ChangedRow row : page.changes()) {
