@@ -12,7 +12,7 @@ from contextlib import suppress
 import pytest
 from conftest import APPLICATION_DIRECTORY, ROOT, TIMEOUT_SECONDS, read_value
 
-from intervalkv import AsyncDatabase, Database, Key, OutcomeUnknownError
+from intervalkv import AsyncDatabase, Database, IdempotencyKey, Key, OutcomeUnknownError
 from intervalkv._grpc import Connection
 
 
@@ -117,6 +117,34 @@ def test_commits_nothing_after_a_cancelled_read(gateway, name):
             return await database.run_transaction(lambda view: view.get(Key(name)))
 
     assert asyncio.run(run()) is None
+
+
+@pytest.mark.parametrize("is_idempotent", [False, True])
+def test_raises_the_exception_that_made_a_task_group_cancel_a_read(gateway, name, is_idempotent):
+    run_count = 0
+
+    async def check_bin(transaction):
+        await transaction.get(Key(name))
+        raise LookupError
+
+    async def reserve(transaction):
+        nonlocal run_count
+        run_count += 1
+        async with asyncio.TaskGroup() as group:
+            group.create_task(check_bin(transaction))
+            group.create_task(check_bin(transaction))
+
+    async def run():
+        async with AsyncDatabase(gateway.address, timeout=TIMEOUT_SECONDS) as database:
+            if is_idempotent:
+                await database.run_idempotent(IdempotencyKey("bins", name), reserve)
+            else:
+                await database.run_transaction(reserve)
+
+    with pytest.raises(ExceptionGroup) as failure:
+        asyncio.run(run())
+    assert [type(error) for error in failure.value.exceptions] == [LookupError]
+    assert run_count == 1
 
 
 def test_rolls_back_after_a_keyboard_interrupt_or_an_async_body(open_form, gateway, name):

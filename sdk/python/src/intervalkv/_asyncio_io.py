@@ -41,7 +41,9 @@ class _AsyncioConnection(Connection, asyncio.Protocol):
         self._schedule_check()
         return super().try_start_call(path, deadline)
 
-    async def exchange_messages(self, call: Call, message: bytes, is_last: bool = False) -> bytes:
+    async def exchange_messages(
+        self, call: Call, message: bytes | None, is_last: bool = False
+    ) -> bytes:
         self._add_message(call, message, is_last)
         self._schedule_flush()
         if not call.messages and call.error is None:

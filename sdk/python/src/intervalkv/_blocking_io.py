@@ -112,7 +112,9 @@ class _BlockingConnection(Connection):
         finally:
             self._lock.release()
 
-    async def exchange_messages(self, call: Call, message: bytes, is_last: bool = False) -> bytes:
+    async def exchange_messages(
+        self, call: Call, message: bytes | None, is_last: bool = False
+    ) -> bytes:
         with self._lock:
             try:
                 self._is_exchanging = True

@@ -98,8 +98,10 @@ class Connection(ABC):
         self._add_window_update(0, _RECEIVE_WINDOW_BYTES - _DEFAULT_WINDOW_BYTES)
 
     @abstractmethod
-    async def exchange_messages(self, call: Call, message: bytes, is_last: bool = False) -> bytes:
-        """Sends `message`, and returns the next message of the gateway. Raises CallError."""
+    async def exchange_messages(
+        self, call: Call, message: bytes | None, is_last: bool = False
+    ) -> bytes:
+        """Sends any `message`, and returns the next message of the gateway. Raises CallError."""
 
     @abstractmethod
     def _close_socket(self) -> None: ...
@@ -143,9 +145,9 @@ class Connection(ABC):
             for call in list(self._calls.values()):
                 self._end_call(call, CallError(f"{self.address}: {reason}"))
 
-    def _add_message(self, call: Call, message: bytes, is_last: bool) -> None:
+    def _add_message(self, call: Call, message: bytes | None, is_last: bool) -> None:
         """An ended call ignores it, and may still have its last message."""
-        if call.error is None:
+        if message is not None and call.error is None:
             call.unsent_bytes += _MESSAGE_HEADER.pack(0, len(message))
             call.unsent_bytes += message
             call.is_input_ending = is_last

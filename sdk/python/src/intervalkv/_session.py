@@ -287,11 +287,11 @@ async def _run_body(transaction: AsyncTransaction, body: Body[T]) -> T:
     try:
         result = await body(transaction)
     except (Exception, AttemptEnded, BaseExceptionGroup):
-        await transaction._finish_body()
+        await transaction._finish_body(has_raised=True)
         raise
     finally:
         transaction._is_finished = True
-    await transaction._finish_body()
+    await transaction._finish_body(has_raised=False)
     return result
 
 

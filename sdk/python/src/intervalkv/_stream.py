@@ -68,12 +68,17 @@ class Stream:
         self._deadline = deadline
         self._observe_token = observe_token
         self._retry_count = 0
+        self._has_unanswered_request = False
         self._open_call: tuple[Connection, Call] | None = None
 
     async def send_request(self, request: pb.TransactRequest) -> pb.TransactResponse:
         """Returns a response with rows, a commit, a rollback or no result, and otherwise raises."""
         try:
-            return self._check_response(await self._exchange_messages(request))
+            if self._has_unanswered_request:
+                # Its task was cancelled. The response may be a retry, which changes `retry_count`.
+                self._check_response(await self._exchange_messages(None))
+            message = self._encode_request(request)
+            return self._check_response(await self._exchange_messages(message))
         except BaseException as failure:
             self.last_failure = failure
             raise
@@ -116,10 +121,9 @@ class Stream:
                 raise decode_error(error, response.transaction_id)
         return response
 
-    async def _exchange_messages(self, request: pb.TransactRequest) -> pb.TransactResponse:
-        is_first = self._open_call is None
+    def _encode_request(self, request: pb.TransactRequest) -> bytes:
         request.retry_count = self._retry_count
-        if is_first:
+        if self._open_call is None:
             # The stream opens only now, because a gateway waits just 10 s for its first request.
             timeout = self._deadline - time.monotonic()
             if timeout < 0.001:
@@ -131,10 +135,14 @@ class Stream:
                 raise CallFenced("the call is so old that a later use of its key may have expired")
             request.options.CopyFrom(self._options)
             request.options.timeout_ms = int(timeout * 1000)
-        message = request.SerializeToString()
+        message: bytes = request.SerializeToString()
         if len(message) > MAX_MESSAGE_BYTES:
             reason = f"the request has {len(message)} bytes, above {MAX_MESSAGE_BYTES}"
             raise InvalidRequestError(reason, "LIMIT_EXCEEDED")
+        return message
+
+    async def _exchange_messages(self, message: bytes | None) -> pb.TransactResponse:
+        is_first = self._open_call is None
         try:
             if self._open_call is None:
                 deadline = self._deadline + _DEADLINE_MARGIN_SECONDS
@@ -142,9 +150,10 @@ class Stream:
                     self._gateway_index, "Transact", deadline
                 )
             connection, call = self._open_call
-            response: pb.TransactResponse = pb.TransactResponse.FromString(
-                await connection.exchange_messages(call, message)
-            )
+            self._has_unanswered_request = True
+            data = await connection.exchange_messages(call, message)
+            self._has_unanswered_request = False
+            response: pb.TransactResponse = pb.TransactResponse.FromString(data)
             return response
         except (CallError, DecodeError) as error:
             self.close()

@@ -49,6 +49,7 @@ class AsyncTransaction(Writer):
         self._has_writes = False
         self._lock = asyncio.Lock()
         self._failure: BaseException | None = None
+        self._is_cancelled = False
         self._is_finished = False
 
     async def get(self, key: Key, *, for_update: bool = False) -> bytes | None:
@@ -155,17 +156,20 @@ class AsyncTransaction(Writer):
             return await self._stream.send_request(request)
         except (asyncio.CancelledError, KeyboardInterrupt):
             self._failure = RuntimeError("a read of this transaction was cancelled")
-            self._stream.close()
+            self._is_cancelled = True
             raise
         except BaseException as error:
             self._failure = error
             raise
 
-    async def _finish_body(self) -> None:
-        """Waits for a read that the body has left running, and raises the attempt's failure."""
+    async def _finish_body(self, has_raised: bool) -> None:
+        """Waits for a read that the body has left running, and raises the attempt's failure.
+
+        The exception of a body is the cause of a cancelled read, as in a TaskGroup, not its effect.
+        """
         self._is_finished = True
         async with self._lock:
-            if self._failure is not None:
+            if self._failure is not None and not (has_raised and self._is_cancelled):
                 raise self._failure
 
     def _require_running(self) -> None:
