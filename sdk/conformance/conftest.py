@@ -86,14 +86,14 @@ class Cluster:
 
 
 class GatewayProcess:
-    def __init__(self, cluster, *flags):
+    def __init__(self, cluster, *flags, tls_directory=None):
         port = find_free_ports(2)
         self.address, self.http_address = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
         nodes = cluster.connect_string.partition("?")[0]
         arguments = ["--connect", nodes, "--listen", self.address, "--loops", "1", *flags]
         arguments += [
             "--tls-directory",
-            cluster.gateway_directory,
+            tls_directory or cluster.gateway_directory,
             "--http-listen",
             self.http_address,
         ]
@@ -128,8 +128,8 @@ def cluster(tmp_path_factory):
 def start_gateway(cluster):
     processes = []
 
-    def start(*flags):
-        processes.append(GatewayProcess(cluster, *flags))
+    def start(*flags, **options):
+        processes.append(GatewayProcess(cluster, *flags, **options))
         return processes[-1]
 
     yield start

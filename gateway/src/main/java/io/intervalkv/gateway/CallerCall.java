@@ -41,7 +41,7 @@ final class CallerCall implements GatewayCall {
   private void handleSession(@Nullable SessionLoop session, @Nullable Throwable failure) {
     if (session == null) {
       Status status =
-          failure instanceof AuthenticationException
+          failure instanceof AuthenticationException && !Responses.isGatewayDenial(failure)
               ? Status.PERMISSION_DENIED
               : Status.UNAVAILABLE;
       closeWithoutAnswer(status.withDescription(Objects.requireNonNull(failure).getMessage()));

@@ -30,6 +30,7 @@ import io.intervalkv.gateway.v1.Rows;
 import io.intervalkv.gateway.v1.Scan;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.LimitExceededException;
+import io.intervalkv.protocol.access.Denials;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -127,6 +128,11 @@ final class Responses {
         : failure;
   }
 
+  /** Such a gateway has lost its cluster, so its callers must use another one. */
+  static boolean isGatewayDenial(Throwable failure) {
+    return Denials.concernsGateway(String.valueOf(failure.getMessage()));
+  }
+
   private static Code selectCode(Throwable cause) {
     return switch (cause) {
       case RequestException exception -> exception.getCode();
@@ -144,7 +150,8 @@ final class Responses {
             case NOT_A_COUNTER -> Code.NOT_A_COUNTER;
             default -> Code.BOUND_VIOLATED;
           };
-      case PermissionDeniedException _ -> Code.PERMISSION_DENIED;
+      case PermissionDeniedException _ ->
+          isGatewayDenial(cause) ? Code.UNAVAILABLE : Code.PERMISSION_DENIED;
       case FeedNotFoundException _ -> Code.FEED_NOT_FOUND;
       case FeedExpiredException _ -> Code.FEED_EXPIRED;
       case SnapshotTooOldException _ -> Code.SNAPSHOT_TOO_OLD;

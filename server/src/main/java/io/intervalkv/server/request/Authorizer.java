@@ -1,6 +1,7 @@
 package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.access.AccessList;
+import io.intervalkv.protocol.access.Denials;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.MalformedDataException;
@@ -73,13 +74,11 @@ final class Authorizer {
     cachedList = list;
     RequestOrigin origin = getOrigin(sender);
     AccessList.Entry entry = getEntry(origin, list);
-    grants = entry.isUnrestricted() ? null : new Grants(origin.principal(), entry);
+    grants = entry.isUnrestricted() ? null : new Grants(origin.principal(), entry, caller != null);
     if (list.getEntry(sender.proxyPrincipal()).isRevoked()) {
-      intermediaryDenial = Grants.describeRevocation(sender.proxyPrincipal());
+      intermediaryDenial = Denials.describeRevocation(sender.proxyPrincipal());
     } else if (caller != null && !getEntry(sender, list).isUnrestricted()) {
-      intermediaryDenial =
-          "permission denied: a gateway with a TLS listener needs all access, but %s is revoked or restricted by grants"
-              .formatted(AccessList.describeName(sender.principal()));
+      intermediaryDenial = Denials.describeRestrictedGateway(sender.principal());
     } else {
       intermediaryDenial = null;
     }

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.PrintableText;
 import io.intervalkv.protocol.access.AccessLevel;
 import io.intervalkv.protocol.access.AccessList;
+import io.intervalkv.protocol.access.Denials;
 import io.intervalkv.protocol.access.OwnedIds;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.message.KeyAccess;
@@ -29,6 +30,7 @@ final class Grants {
 
   private final String name;
   private final AccessList.Entry entry;
+  private final boolean isDeclaredCaller;
   private final long ownerSeed;
   private final AccessLevel levelInAllNamespaces;
 
@@ -37,7 +39,8 @@ final class Grants {
 
   private final AccessLevel[] levels;
 
-  Grants(String name, AccessList.Entry entry) {
+  Grants(String name, AccessList.Entry entry, boolean isDeclaredCaller) {
+    this.isDeclaredCaller = isDeclaredCaller;
     this.name = name;
     this.entry = entry;
     this.ownerSeed = OwnedIds.computeSeed(name);
@@ -53,10 +56,10 @@ final class Grants {
 
   /** Only a request that the role {@code client} may send names keys or ids. */
   @Nullable String checkRequest(Request request) {
-    // A holder still learns the outcomes of the commits that its revocation has interrupted.
-    if (entry.isRevoked()
-        && !(request instanceof Request.Resolve || request instanceof Request.GetOutcome)) {
-      return describeRevocation(name);
+    if (entry.isRevoked() && !isNeededForOutcome(request)) {
+      return isDeclaredCaller
+          ? Denials.describeCallerRevocation(name)
+          : Denials.describeRevocation(name);
     }
     return switch (request) {
       case Request.Read read -> checkRead(read.keys());
@@ -87,9 +90,14 @@ final class Grants {
     return levelInAllNamespaces.includesLevel(AccessLevel.READ);
   }
 
-  static String describeRevocation(String name) {
-    return "permission denied: the certificates with %s are revoked"
-        .formatted(AccessList.describeName(name));
+  /**
+   * A holder still learns the outcomes of the commits that its revocation has interrupted. A
+   * gateway needs the map to open a session for that, and does not pass it to the caller.
+   */
+  private boolean isNeededForOutcome(Request request) {
+    return request instanceof Request.Resolve
+        || request instanceof Request.GetOutcome
+        || (isDeclaredCaller && request instanceof Request.GetClusterMap);
   }
 
   private @Nullable String checkRead(List<Key> keys) {

@@ -12,6 +12,7 @@ import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.access.AccessLevel;
 import io.intervalkv.protocol.access.AccessList;
+import io.intervalkv.protocol.access.Denials;
 import io.intervalkv.protocol.access.OwnedIds;
 import io.intervalkv.protocol.cluster.AccessRole;
 import io.intervalkv.protocol.cluster.RequestOrigin;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the requests that the Java client never sends, or only under another name. */
 class AuthorizerTest {
@@ -133,6 +135,29 @@ class AuthorizerTest {
                 new RequestOrigin(1, "leaked", AccessRole.NODE),
                 new Request.GetStatus()))
         .isNull();
+  }
+
+  @Test
+  void givesAGatewayTheMapForARevokedCaller() {
+    assertThat(checkForCaller("gateway", "leaked", new Request.GetClusterMap())).isNull();
+    assertThat(checkForCaller("leaked", "app", new Request.GetClusterMap())).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail("A new session needs the map, which also has the addresses and all grants")
+  void letsARevokedNameOpenASessionForItsOutcomes() {
+    assertThat(checkRequest("leaked", new Request.GetClusterMap())).isNull();
+  }
+
+  @Test
+  void tellsTheDenialsOfAGatewayFromThoseOfItsCaller() {
+    Request read = new Request.Read(0, 0, List.of(SECRET));
+    assertThat(checkRequest("leaked", read)).matches(Denials::concernsGateway);
+    assertThat(checkForCaller("leaked", "other", read)).matches(Denials::concernsGateway);
+    for (String callerName : List.of("leaked", "app")) {
+      assertThat(checkForCaller("gateway", callerName, read))
+          .matches(denial -> !Denials.concernsGateway(denial));
+    }
   }
 
   @Test
