@@ -34,6 +34,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -555,6 +556,22 @@ class BlockingApiTest {
         Throwable error = catchThrowable(call::run);
         assertThat(error instanceof CompletionException ? error.getCause() : error)
             .isInstanceOf(UnsettledRequestException.class);
+      }
+    }
+  }
+
+  @Test
+  void rethrowsTheWrapperExceptionOfABodyUnchanged() {
+    TransactionOptions options =
+        TransactionOptions.DEFAULT.withIdempotencyKey("scope", "name", new byte[0]);
+    IOException cause = new IOException();
+    try (Database database = Database.connect(address.toString())) {
+      for (Exception error :
+          List.of(new CompletionException(cause), new ExecutionException(cause))) {
+        Function<Transaction, String> body = transaction -> throwUndeclared(error);
+        assertThatThrownBy(() -> database.runTransaction(body)).isSameAs(error);
+        assertThatThrownBy(() -> database.runTransaction(options, ResultCodec.STRING, body))
+            .isSameAs(error);
       }
     }
   }

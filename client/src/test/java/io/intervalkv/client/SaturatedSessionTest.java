@@ -47,6 +47,17 @@ class SaturatedSessionTest extends ScriptedSessionFixture {
   }
 
   @Test
+  void countsTheWaitOfAQueuedCommitInItsTimeout() {
+    CompletableFuture<CommitResult> commit =
+        callOnOtherThread(beginWriteOnOtherThread()::commitAsync);
+    loop.advanceClocks(Duration.ofSeconds(6));
+    loop.advanceMillis(4100);
+
+    assertThat(cluster.getCalls(Request.Prepare.class)).isNotEmpty();
+    assertThat(commit).isCompletedWithValueMatching(CommitResult.Unknown.class::isInstance);
+  }
+
+  @Test
   void refusesEachKindOfNewCallWithoutItsLoop() {
     startShedding();
     int taskCount = loop.getTaskCount();

@@ -123,8 +123,15 @@ public final class DatabaseFactory {
         router -> {
           routerListener.accept(router);
           long maxHeapBytes = Runtime.getRuntime().maxMemory();
-          database.complete(
-              new SessionDatabase(new Session(loop, access, router, options, maxHeapBytes)));
+          router.runWithMinPreferredVersion(
+              () -> {
+                // A second cluster may have answered meanwhile.
+                if (!database.isDone()) {
+                  database.complete(
+                      new SessionDatabase(
+                          new Session(loop, access, router, options, maxHeapBytes)));
+                }
+              });
         },
         (reason, details) -> {
           switch (reason) {

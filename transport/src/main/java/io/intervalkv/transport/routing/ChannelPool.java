@@ -70,6 +70,10 @@ final class ChannelPool {
     }
   }
 
+  boolean hasAnsweredConnection() {
+    return channelsByEndpoint.values().stream().anyMatch(RequestChannel::hasAnsweredConnection);
+  }
+
   void disableChannels() {
     channelsByEndpoint.values().forEach(channel -> channel.disableChannel("the session is closed"));
   }

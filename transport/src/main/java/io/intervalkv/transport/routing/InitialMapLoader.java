@@ -56,7 +56,7 @@ final class InitialMapLoader implements ClusterMapLoader.MapHandler {
   public void handleMap(NodeAddress sender, Reply.MapReply reply, long serverMicros) {
     timer.cancel();
     router = new ShardRouter(loop, connector, reply.map(), Endpoints.NONE, cluster.seeds());
-    router.startSession(serverMicros, reply, loader);
+    router.startSession(sender, serverMicros, reply, loader);
     routerHandler.accept(router);
   }
 

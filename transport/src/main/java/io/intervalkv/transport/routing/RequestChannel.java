@@ -61,6 +61,7 @@ final class RequestChannel {
   long lastReplyNanos;
 
   private @Nullable String lastError;
+  private boolean hasAnsweredConnection;
   private boolean isRecentlyUsed;
   private boolean isDisabled;
   private boolean hasFailedAuthentication;
@@ -98,6 +99,11 @@ final class RequestChannel {
   /** Returns why the last connection ended, unless a frame has arrived since. */
   @Nullable String getLastError() {
     return lastError;
+  }
+
+  /** Returns whether a connection is open, and has had a reply. */
+  boolean hasAnsweredConnection() {
+    return hasAnsweredConnection;
   }
 
   /** Returns whether any connection has failed in its authentication. */
@@ -224,6 +230,7 @@ final class RequestChannel {
 
   private void discardConnection() {
     connection = null;
+    hasAnsweredConnection = false;
     closeCount++;
     silenceStartNanos = 0;
   }
@@ -239,6 +246,7 @@ final class RequestChannel {
     public void handleFrame(BinaryReader frame) {
       ReplyFrame reply = ReplyFrame.decode(frame);
       if (!isRetired()) {
+        hasAnsweredConnection = true;
         silenceStartNanos = 0;
       }
       unansweredSinceNanos = 0;

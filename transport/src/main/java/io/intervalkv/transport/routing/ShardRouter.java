@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,6 +48,8 @@ public final class ShardRouter implements ShardRequester {
   /** A healthy leader replies meanwhile, and so ends the silence of its route. */
   private static final long ABANDONED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  private static final long VERSION_QUERY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final EventLoop loop;
 
   /** Schedules all timers except those that report a failure, which must outlive a close. */
@@ -69,8 +72,13 @@ public final class ShardRouter implements ShardRequester {
   private @Nullable ClusterMapLoader initialLoader;
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
+  private @Nullable NodeAddress initialSender;
   private long initialMinPreferredVersion;
   private long ownerSeed = OwnedIds.NO_SEED;
+
+  /** Whether the session's name may have changed, as after the restart of its proxy. */
+  private boolean isOwnerSeedStale;
+
   private long lastLeaderReplyNanos;
 
   /**
@@ -115,7 +123,9 @@ public final class ShardRouter implements ShardRequester {
   }
 
   /** Completes the router of a client, which then closes {@code loader} with itself. */
-  void startSession(long serverMicros, Reply.MapReply firstReply, ClusterMapLoader loader) {
+  void startSession(
+      NodeAddress sender, long serverMicros, Reply.MapReply firstReply, ClusterMapLoader loader) {
+    initialSender = sender;
     initialMinPreferredVersion = firstReply.minPreferredVersion();
     ownerSeed = firstReply.ownerSeed();
     initialLoader = loader;
@@ -178,7 +188,40 @@ public final class ShardRouter implements ShardRequester {
     refresher.runAfterFetch(callback);
   }
 
-  /** Returns the {@link Reply.MapReply#minPreferredVersion} of a client's first map. */
+  /**
+   * Runs {@code callback} once {@link #getInitialMinPreferredVersion} is that of a node with a data
+   * replica, or after a short attempt. The version of any other node stands still.
+   */
+  public void runWithMinPreferredVersion(Runnable callback) {
+    List<Integer> hostIds =
+        map.getDataShards().stream()
+            .flatMap(shard -> shard.replicas().stream())
+            .map(Endpoints::getNodeId)
+            .distinct()
+            .toList();
+    // The address of a proxy, or an alias, does not show which node has answered.
+    if (map.findNode(Objects.requireNonNull(initialSender))
+        .map(node -> hostIds.contains(node.nodeId()))
+        .orElse(hostIds.size() == map.getNodes().size())) {
+      callback.run();
+      return;
+    }
+    sendToNode(
+        hostIds.get(loop.getRandom().nextInt(hostIds.size())),
+        new Request.GetClusterMap(),
+        loop.getMonotonicNanos() + VERSION_QUERY_TIMEOUT_NANOS,
+        ReplyHandler.of(
+            reply -> {
+              if (reply instanceof Reply.MapReply mapReply) {
+                initialMinPreferredVersion =
+                    Math.max(initialMinPreferredVersion, mapReply.minPreferredVersion());
+              }
+              callback.run();
+            },
+            error -> callback.run()));
+  }
+
+  /** Returns the {@link Reply.MapReply#minPreferredVersion} of a client's first maps. */
   public long getInitialMinPreferredVersion() {
     return initialMinPreferredVersion;
   }
@@ -200,9 +243,12 @@ public final class ShardRouter implements ShardRequester {
     return clock.estimateMicrosAt(monotonicNanos);
   }
 
-  /** Returns whether a node has reported the cluster time in the last 10 s. */
-  public boolean hasRecentServerTime() {
-    return clock.hasRecentSample();
+  /**
+   * Returns whether a node has reported the cluster time in the last 10 s, and the session knows
+   * its name. The reply to a {@link Request.GetClusterMap} has both.
+   */
+  public boolean canCreateId() {
+    return clock.hasRecentSample() && !isOwnerSeedStale;
   }
 
   /** Returns the creation time of a new id. */
@@ -517,12 +563,13 @@ public final class ShardRouter implements ShardRequester {
       channel.lastReplyNanos = nowNanos;
       PendingRequest request = requests.findRequest(frame.requestId());
       Reply reply = frame.reply();
+      // A node of format 6 sends no seed.
+      if (reply instanceof Reply.MapReply mapReply) {
+        isOwnerSeedStale = false;
+        ownerSeed = mapReply.ownerSeed() == OwnedIds.NO_SEED ? ownerSeed : mapReply.ownerSeed();
+      }
       if (request == null) {
         if (reply instanceof Reply.MapReply mapReply) {
-          if (ownerSeed == OwnedIds.NO_SEED) {
-            // The first map may have come from a node of format 6, which sends no seed.
-            ownerSeed = mapReply.ownerSeed();
-          }
           updateClusterMap(mapReply.map());
         }
         return;
@@ -559,6 +606,7 @@ public final class ShardRouter implements ShardRequester {
     @Override
     public void handleClose(RequestChannel channel) {
       long nowNanos = loop.getMonotonicNanos();
+      isOwnerSeedStale |= ownerSeed != OwnedIds.NO_SEED && !channels.hasAnsweredConnection();
       for (ShardRoute route : routes) {
         route.handleClose(channel, nowNanos);
       }
@@ -609,14 +657,22 @@ public final class ShardRouter implements ShardRequester {
           route.scheduleRepetition(request, channel, failure, loop.getRandom(), nowNanos);
           yield true;
         }
+        case PERMISSION_DENIED -> {
+          // The id may be that of a former name. Only these requests introduce an id.
+          if (ownerSeed != OwnedIds.NO_SEED
+              && (request.request instanceof Request.Prepare
+                  || request.request instanceof Request.Pin)) {
+            channel.trySend(ClusterMapRefresher.MAP_REQUEST, nowNanos);
+          }
+          yield false;
+        }
         case NOT_ADMITTED,
             SNAPSHOT_TOO_OLD,
             FUTURE_VERSION,
             INVALID_REQUEST,
             RESTORE_IN_PROGRESS,
             FEED_NOT_FOUND,
-            FEED_EXPIRED,
-            PERMISSION_DENIED ->
+            FEED_EXPIRED ->
             false;
       };
     }

@@ -9,6 +9,7 @@ import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import io.intervalkv.protocol.message.Request;
@@ -62,6 +63,9 @@ public final class ScriptedCluster implements Connector {
   public Consumer<Call> script = call -> {};
   public boolean hasLargeBacklog;
   public int admissionThreshold;
+  public long minPreferredVersion;
+  public long ownerSeed;
+  public int replyFormatVersion = FormatRange.SUPPORTED.minVersion();
   public int connectCount;
   public int mapRequestCount;
 
@@ -179,7 +183,9 @@ public final class ScriptedCluster implements Connector {
       Call call = new Call(nodeId, frame, reply -> sendReply(frame.requestId(), reply));
       if (frame.request() instanceof Request.GetClusterMap) {
         mapRequestCount++;
-        call.sendReply(new Reply.MapReply(getMap()));
+        boolean hasReplicas = !getMap().listHostedShards(nodeId).isEmpty();
+        call.sendReply(
+            new Reply.MapReply(getMap(), hasReplicas ? minPreferredVersion : 0, ownerSeed));
       } else {
         calls.add(call);
         script.accept(call);
@@ -199,12 +205,12 @@ public final class ScriptedCluster implements Connector {
                   admissionThreshold,
                   hasLargeBacklog,
                   reply)
-              .encodeToBytes();
+              .encodeToBytes(replyFormatVersion);
       loop.schedule(
           ONE_WAY_NANOS + replyDelayNanosByNodeId.getOrDefault(nodeId, 0L),
           () -> {
             if (!isClosed) {
-              listener.handleFrame(new BinaryReader(bytes));
+              listener.handleFrame(new BinaryReader(bytes, replyFormatVersion));
             }
           });
     }

@@ -37,11 +37,12 @@ public final class AttemptCommit {
   private final long deadlineNanos;
   private final Consumer<CommitResult> resultHandler;
 
-  private AttemptCommit(AttemptState attempt, Consumer<CommitResult> resultHandler) {
+  private AttemptCommit(
+      AttemptState attempt, long deadlineNanos, Consumer<CommitResult> resultHandler) {
     this.attempt = attempt;
     this.session = attempt.session;
     this.accesses = attempt.accesses;
-    this.deadlineNanos = attempt.context.getDeadlineNanos();
+    this.deadlineNanos = deadlineNanos;
     this.resultHandler =
         result -> {
           attempt.admission.finishCommit();
@@ -50,9 +51,10 @@ public final class AttemptCommit {
   }
 
   /** May call {@code resultHandler} before it returns. */
-  public static void startCommit(AttemptState attempt, Consumer<CommitResult> resultHandler) {
+  public static void startCommit(
+      AttemptState attempt, long deadlineNanos, Consumer<CommitResult> resultHandler) {
     attempt.cancelCalls();
-    new AttemptCommit(attempt, resultHandler).checkRoleAndTokens();
+    new AttemptCommit(attempt, deadlineNanos, resultHandler).checkRoleAndTokens();
   }
 
   private void checkRoleAndTokens() {
@@ -71,7 +73,7 @@ public final class AttemptCommit {
   }
 
   private void renewServerTime() {
-    if (attempt.getReadFailure() != null || session.getRouter().hasRecentServerTime()) {
+    if (attempt.getReadFailure() != null || session.getRouter().canCreateId()) {
       admitCommit();
     } else {
       int shardId = session.findShardId(Objects.requireNonNull(accesses.getFirstKey()));

@@ -23,7 +23,7 @@ public final class IdPreparation {
     if (firstKey == null) {
       long probeDeadlineNanos = deadlineNanos - session.getRemainingNanos(deadlineNanos) / 2;
       selectHome(session, probeDeadlineNanos, handler);
-    } else if (session.getRouter().hasRecentServerTime()) {
+    } else if (session.getRouter().canCreateId()) {
       handler.accept(firstKey.getHashPosition());
     } else {
       int position = firstKey.getHashPosition();
@@ -41,7 +41,7 @@ public final class IdPreparation {
     if (session.isClosed()
         || session.getRemainingNanos(deadlineNanos) == 0
         || session.hasOutage(shardId)
-        || (router.hasRecentReply(shardId) && router.hasRecentServerTime())) {
+        || (router.hasRecentReply(shardId) && router.canCreateId())) {
       handler.accept(homePosition);
     } else {
       router.probeShard(

@@ -23,10 +23,20 @@ public final class Futures {
       // Unlike join, this creates no CompletionException, whose stack trace costs more than a
       // refusal.
       Throwable error = Objects.requireNonNull(future.handle((value, failure) -> failure).join());
-      Throwable cause = error instanceof CompletionException ? error.getCause() : null;
-      throw throwUnchanged(cause == null ? error : cause);
+      throw throwUnchanged(removeWrapper(error));
     }
     return future.join();
+  }
+
+  /** Removes the one wrapper that a dependent stage, or {@link #protectError}, has added. */
+  public static Throwable removeWrapper(Throwable error) {
+    Throwable cause = error instanceof CompletionException ? error.getCause() : null;
+    return cause == null ? error : cause;
+  }
+
+  /** Returns the failure of a future for which {@link #awaitResult} throws {@code error}. */
+  public static Throwable protectError(Throwable error) {
+    return error instanceof CompletionException ? new CompletionException(error) : error;
   }
 
   /** Ignores interrupts, and leaves the interrupt status set. */

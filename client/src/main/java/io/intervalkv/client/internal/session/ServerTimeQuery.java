@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Renews a session's estimate of the cluster time before a commit. An id from an old estimate, such
- * as after a suspension of the machine, could have an expired outcome from the start. Confined to
- * the event loop.
+ * as after a suspension of the machine, could have an expired outcome from the start. The same
+ * reply renews the name to which the id is bound. Confined to the event loop.
  */
 public final class ServerTimeQuery {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -39,13 +39,28 @@ public final class ServerTimeQuery {
 
   private void sendQuery(int shardId) {
     long deadlineNanos = session.getNowNanos() + TIMEOUT_NANOS;
-    ReplyHandler handler = ReplyHandler.of(reply -> finishQuery(), error -> finishQuery());
     if (session.getRouter().wasShardUnavailable(shardId)) {
       // A follower's map would count as the end of the outage. Its redirect has the time too.
+      ReplyHandler handler =
+          ReplyHandler.of(
+              reply -> handleProbeReply(shardId, deadlineNanos), error -> finishQuery());
       session.getRouter().probeShard(shardId, deadlineNanos, handler);
     } else {
-      session.getRouter().sendRequest(shardId, new Request.GetClusterMap(), deadlineNanos, handler);
+      requestMap(shardId, deadlineNanos);
     }
+  }
+
+  private void handleProbeReply(int shardId, long deadlineNanos) {
+    if (session.getRouter().canCreateId()) {
+      finishQuery();
+    } else {
+      requestMap(shardId, deadlineNanos);
+    }
+  }
+
+  private void requestMap(int shardId, long deadlineNanos) {
+    ReplyHandler handler = ReplyHandler.of(reply -> finishQuery(), error -> finishQuery());
+    session.getRouter().sendRequest(shardId, new Request.GetClusterMap(), deadlineNanos, handler);
   }
 
   private void finishQuery() {

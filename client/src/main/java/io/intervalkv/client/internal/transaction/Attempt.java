@@ -343,6 +343,7 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
   }
 
   private CompletableFuture<CommitResult> submitCommit() {
+    long deadlineNanos = context.getDeadlineNanos();
     CompletableFuture<CommitResult> result = gate.createResult();
     CallGroup.addCall(context.getOptions(), result, gate);
     submitOperation(
@@ -350,6 +351,7 @@ public final class Attempt extends AttemptState implements Transaction, TracedTr
         () ->
             AttemptCommit.startCommit(
                 this,
+                deadlineNanos,
                 outcome -> {
                   if (outcome instanceof CommitResult.Aborted) {
                     gate.recordAbort();

@@ -241,7 +241,7 @@ public final class IdempotentCall<T extends @Nullable Object> {
 
   private CompletableFuture<TransactionResult<ResultBuilder<T>>> fenceEarlierAttempts(
       Throwable error) {
-    Throwable failure = Futures.unwrapError(error);
+    Throwable failure = Futures.removeWrapper(error);
     // The body's own OutcomeUnknownException claims nothing either, and so needs no fence.
     if (runner.isOutcomeUnknown() || failure instanceof OutcomeUnknownException) {
       return CompletableFuture.failedFuture(failure);

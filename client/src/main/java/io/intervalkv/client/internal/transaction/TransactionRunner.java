@@ -2,6 +2,7 @@ package io.intervalkv.client.internal.transaction;
 
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.CounterException;
+import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseOverloadedException;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.KeyOverloadedException;
@@ -119,7 +120,7 @@ public final class TransactionRunner<T extends @Nullable Object> {
         context.trace.startCommit();
         completionTask = () -> commitAttempt(attempt, value, retry);
       } catch (Throwable error) {
-        completionTask = () -> handleBodyError(attempt, error, retry);
+        completionTask = () -> handleBlockingBodyError(attempt, error, retry);
         if (error instanceof DatabaseUnavailableException && error.getCause() == null) {
           // No retry follows, and a wait would put a virtual thread behind all runnable ones again.
           session.submitOperation(result, completionTask);
@@ -219,8 +220,18 @@ public final class TransactionRunner<T extends @Nullable Object> {
     attempt.endAttempt();
   }
 
-  private void handleBodyError(Attempt attempt, Throwable error, Runnable retry) {
+  /** Only an exception of this library, as from a read that the body has joined, is unwrapped. */
+  private void handleBlockingBodyError(Attempt attempt, Throwable error, Runnable retry) {
     Throwable cause = Futures.unwrapError(error);
+    endAfterError(
+        attempt, cause instanceof DatabaseException ? cause : Futures.protectError(error), retry);
+  }
+
+  private void handleBodyError(Attempt attempt, Throwable error, Runnable retry) {
+    endAfterError(attempt, Futures.unwrapError(error), retry);
+  }
+
+  private void endAfterError(Attempt attempt, Throwable cause, Runnable retry) {
     boolean isReadFailure = cause.equals(attempt.getReadFailure());
     attempt.endAttempt();
     if (attempt.getReadFailure() instanceof TransactionAbortedException abort
@@ -249,6 +260,7 @@ public final class TransactionRunner<T extends @Nullable Object> {
     }
     AttemptCommit.startCommit(
         attempt,
+        context.getDeadlineNanos(),
         commitResult -> handleResult(attempt, attempt.reportResult(commitResult), value, retry));
   }
 
