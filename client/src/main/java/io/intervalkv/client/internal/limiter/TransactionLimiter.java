@@ -144,7 +144,12 @@ public final class TransactionLimiter {
   /** Counts a new call until {@code result} is complete, or returns its refusal. */
   public @Nullable DatabaseOverloadedException tryAcceptCall(
       CompletableFuture<?> result, @Nullable BodyMemory memory) {
-    DatabaseOverloadedException refusal = refuseExcessCall(memory);
+    return tryAcceptCall(result, memory, isFull(memory));
+  }
+
+  private @Nullable DatabaseOverloadedException tryAcceptCall(
+      CompletableFuture<?> result, @Nullable BodyMemory memory, boolean isFull) {
+    DatabaseOverloadedException refusal = refuseExcessCall(isFull);
     if (refusal == null) {
       countCall(result, memory);
     }
@@ -153,15 +158,19 @@ public final class TransactionLimiter {
 
   /** Returns the refusal of a new call. If that is null, the call has not been counted. */
   public @Nullable DatabaseOverloadedException refuseExcessCall(@Nullable BodyMemory memory) {
-    DatabaseOverloadedException refusal = findRefusal(memory);
+    return refuseExcessCall(isFull(memory));
+  }
+
+  private @Nullable DatabaseOverloadedException refuseExcessCall(boolean isFull) {
+    DatabaseOverloadedException refusal = findRefusal(isFull);
     if (refusal != null) {
       load.recordArrival();
     }
     return refusal;
   }
 
-  private @Nullable DatabaseOverloadedException findRefusal(@Nullable BodyMemory memory) {
-    if (isFull(memory)) {
+  private @Nullable DatabaseOverloadedException findRefusal(boolean isFull) {
+    if (isFull) {
       return new DatabaseOverloadedException(
           "the session is overloaded; its open calls have reached their share of the heap");
     }
@@ -212,14 +221,17 @@ public final class TransactionLimiter {
       BodyMemory memory,
       long deadlineNanos,
       Runnable acceptanceListener) {
-    if (isFull(memory)) {
+    // One check decides, because another thread can take the free memory before a second one.
+    boolean isFull = isFull(memory);
+    if (isFull) {
       long refusalNanos = computeRefusalNanos(loop.getMonotonicNanos(), deadlineNanos);
-      while (isFull(memory) && !result.isDone() && loop.getMonotonicNanos() < refusalNanos) {
+      while (isFull && !result.isDone() && loop.getMonotonicNanos() < refusalNanos) {
         Futures.awaitCompletion(result, POLL_INTERVAL_NANOS);
+        isFull = isFull(memory);
       }
     }
     boolean canStart = canStartAtOnce(deadlineNanos);
-    DatabaseOverloadedException refusal = tryAcceptCall(result, memory);
+    DatabaseOverloadedException refusal = tryAcceptCall(result, memory, isFull);
     if (refusal != null) {
       return refusal;
     }

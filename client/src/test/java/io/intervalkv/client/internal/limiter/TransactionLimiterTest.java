@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransactionLimiterTest {
   private static final int MAX_CALL_COUNT = 50_000;
@@ -52,6 +53,19 @@ class TransactionLimiterTest {
     loop.advanceClocks(Duration.ofMillis(999));
     assertThat(limiter.shedding.isShedding()).isEqualTo(isSheddingExpected);
     loop.advanceClocks(Duration.ofMillis(1));
+    assertThat(limiter.shedding.isShedding()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("The rise looks like an excess, and shedding lasts while calls wait")
+  void endsSheddingForAFixedConcurrencyThatHasRisenGradually() {
+    for (int step = 0; step < 40; step++) {
+      loop.advanceClocks(Duration.ofMillis(100));
+      endCalls(step < 20 ? 0 : 100);
+      addCalls(100);
+      reportWait(100L * Math.min(step, 20), /* isLocal= */ false);
+    }
+
     assertThat(limiter.shedding.isShedding()).isFalse();
   }
 

@@ -1,0 +1,11 @@
+# A cold gateway refuses a fixed concurrency (open)
+
+**Found by** an independent tester. 2,000 asyncio tasks with a timeout of 30 s ran through a gateway that had just started, with everything on 4 loaded cores. In a rerun, 7,600 calls got `OVERLOADED`, from second 3 to second 12.
+
+**Cause, in part.** All refusals had the messages of the session's `SheddingRule`. That takes three periods with a rising count of open calls as an excess, and then sheds while calls wait.
+That the gateway's slow acceptance of streams causes the rise is a guess; it was not measured.
+
+**No fix was tried.** During the rise, a fixed concurrency and an open load are indistinguishable, and a later start of shedding would lengthen the queues of each real burst.
+The promising part is the end: shedding could pause once refusals no longer lower the count. That needs the burst benchmarks on an idle machine.
+
+**Test.** The expected failure `TransactionLimiterTest.endsSheddingForAFixedConcurrencyThatHasRisenGradually`.
