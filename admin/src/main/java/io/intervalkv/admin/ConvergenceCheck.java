@@ -10,6 +10,7 @@ import io.intervalkv.protocol.message.CounterNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Decides from consecutive status samples whether a cluster has finished all repairs, replica moves
@@ -18,6 +19,12 @@ import java.util.Optional;
 public final class ConvergenceCheck {
   /** A slow node never gets its leaderships back, so the wait for them is bounded. */
   public static final Duration DEFAULT_MAX_LEADER_DELAY = Duration.ofSeconds(60);
+
+  /**
+   * A node without replicas may be about to receive some. Otherwise no leader reports it as down,
+   * so the wait for it is bounded too.
+   */
+  private static final Duration MAX_EMPTY_NODE_DELAY = Duration.ofSeconds(20);
 
   private final Duration maxLeaderDelay;
   private boolean hadReplicaWork = true;
@@ -32,12 +39,17 @@ public final class ConvergenceCheck {
 
   /** Returns what has yet to happen, or empty once the cluster has converged. */
   public Optional<String> findPendingWork(ClusterStatus status, long nowNanos) {
-    Optional<String> work = findUnreachableNode(status).or(() -> findReplicaWork(status));
+    Optional<String> work =
+        findUnreachableNode(status, node -> !status.map().listHostedShards(node.nodeId()).isEmpty())
+            .or(() -> findReplicaWork(status));
     if (hadReplicaWork) {
       replicaWorkEndNanos = nowNanos;
     }
     hadReplicaWork = work.isPresent();
-    if (hadReplicaWork || nowNanos - replicaWorkEndNanos >= maxLeaderDelay.toNanos()) {
+    if (!hadReplicaWork && nowNanos - replicaWorkEndNanos < MAX_EMPTY_NODE_DELAY.toNanos()) {
+      work = findUnreachableNode(status, NodeInfo::isAvailable);
+    }
+    if (work.isPresent() || nowNanos - replicaWorkEndNanos >= maxLeaderDelay.toNanos()) {
       return work;
     }
     return Optional.of(countDisplacedLeaders(status))
@@ -46,12 +58,11 @@ public final class ConvergenceCheck {
         .or(() -> findColdNode(status));
   }
 
-  /** A node without replicas matters only if it is about to receive some. */
-  private static Optional<String> findUnreachableNode(ClusterStatus status) {
+  private static Optional<String> findUnreachableNode(
+      ClusterStatus status, Predicate<NodeInfo> filter) {
     for (NodeReport report : status.nodes()) {
       NodeInfo node = report.node();
-      if (report.status() == null
-          && (node.isAvailable() || !status.map().listHostedShards(node.nodeId()).isEmpty())) {
+      if (report.status() == null && filter.test(node)) {
         return Optional.of(
             "node %d (%s) is unreachable: %s"
                 .formatted(node.nodeId(), node.address(), report.error()));

@@ -42,6 +42,23 @@ class ConvergenceCheckTest {
     assertThat(check.findPendingWork(status, 100)).isEmpty();
   }
 
+  @Test
+  void waitsForAnUnreachableNodeWithoutReplicasUntilTimeout() {
+    ClusterStatus healthy = createStatus("10.0.0.", false, 0);
+    List<ClusterStatus.NodeReport> reports = new ArrayList<>(healthy.nodes());
+    NodeInfo emptyNode = new NodeInfo(4, new NodeAddress("10.0.0.4", 7400), "zone1", 1);
+    reports.add(new ClusterStatus.NodeReport(emptyNode, null, "no reply"));
+    List<NodeInfo> nodes = reports.stream().map(ClusterStatus.NodeReport::node).toList();
+    ClusterMap map =
+        new ClusterMap(
+            1, 2, nodes, healthy.map().getMetadataShard(), healthy.map().getDataShards());
+    ClusterStatus status = new ClusterStatus(map, reports, List.of());
+
+    assertThat(check.findPendingWork(status, 0))
+        .contains("node 4 (10.0.0.4:7400) is unreachable: no reply");
+    assertThat(check.findPendingWork(status, Duration.ofSeconds(20).toNanos())).isEmpty();
+  }
+
   private static ClusterStatus createStatus(
       String hostPrefix, boolean isLeaderAvoiding, long coldReplicaCount) {
     List<ClusterStatus.NodeReport> reports = new ArrayList<>();
