@@ -8,7 +8,9 @@ import io.intervalkv.certificates.CertificateRequest;
 import io.intervalkv.client.AuthenticationException;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.client.TransactionOptions;
 import io.intervalkv.localcluster.LoopbackPorts;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
@@ -87,6 +89,19 @@ class ProxyTlsTest {
     try (NettyProxy proxy = startProxy(AccessRole.PROXY, /* isListenerPlaintext= */ true);
         Database database = Database.connect(formatAddress(proxy))) {
       assertClientRole(database);
+    }
+  }
+
+  @Test
+  void namesAProxyThatHasStopped() throws IOException {
+    NettyProxy proxy = startProxy(AccessRole.PROXY, /* isListenerPlaintext= */ true);
+    String address = formatAddress(proxy);
+    try (Database database = Database.connect(address)) {
+      proxy.close();
+      TransactionOptions options = TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+      assertThatThrownBy(() -> database.beginTransaction(options).get(Key.of("a")))
+          .isInstanceOf(DatabaseUnavailableException.class)
+          .hasMessageContaining("through the proxy " + address);
     }
   }
 

@@ -148,6 +148,10 @@ public final class LoopGroup {
     proxiesByClusterId.put(clusterId, address);
   }
 
+  boolean isProxy(NodeAddress address) {
+    return proxiesByClusterId.containsValue(address);
+  }
+
   long sumSocketWriteCounts() {
     long writeCount = 0;
     for (NettyEventLoop loop : loops) {

@@ -302,7 +302,13 @@ abstract class MultiplexedSocket extends ChannelInboundHandlerAdapter
   }
 
   final void failWithReason(String reason) {
-    closeSocket(listener -> listener.handleClose(reason, false), Unpooled.EMPTY_BUFFER);
+    String description = describeFailure(reason);
+    closeSocket(listener -> listener.handleClose(description, false), Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Returns what the connections report for a failure of the whole socket. */
+  String describeFailure(String reason) {
+    return reason;
   }
 
   final void failAuthentication(String reason) {

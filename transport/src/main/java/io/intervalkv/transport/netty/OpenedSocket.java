@@ -208,6 +208,12 @@ final class OpenedSocket extends MultiplexedSocket {
     return findRoute(connectionId);
   }
 
+  /** The user of a connection knows only the node behind a proxy. */
+  @Override
+  String describeFailure(String reason) {
+    return loop.group.isProxy(address) ? "through the proxy " + address + ": " + reason : reason;
+  }
+
   @Override
   void releaseResources(boolean hasFailed) {
     if (hasFailed && !isEstablished()) {
