@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Nine nodes in three zones form three disjoint groups, whose wall clocks and oscillators differ.
@@ -440,6 +441,21 @@ class ClusterTimeTest {
   @Test
   void servesASessionThatIsAheadOfARestartedGroup() {
     startCluster(0);
+    assertRestartedGroupServes();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the metadata shard logs the lead over the wall clocks",
+      withExceptions = AssertionError.class)
+  void servesThatSessionAfterTheWallClocksHaveSteppedBack() {
+    startCluster(0);
+    setAllClocks(-30_000_000);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+    assertRestartedGroupServes();
+  }
+
+  private void assertRestartedGroupServes() {
     List<SimulatedNode> group = listReplicaNodes(findShardId(keys.getLast()));
     separateNodes(group);
     group.forEach(SimulatedNode::kill);
