@@ -65,11 +65,14 @@ faults: it can stop when it returns with discarded commits, or when another node
 
 | Build | Failed seeds | Failed scripted cases |
 |---|---|---|
-| Complete | 0 of 300 | 0 of 10 |
+| Complete | 0 of 800 | 0 of 10 |
 | A confirmation keeps the term | 49 of 60: two maps for one epoch, exits and hangs | 8 of 10 |
 | A snapshot keeps the earlier history's data | 22 of 60: unequal replicas, and aborted outcomes of commits | 4 of 10 |
 
-`DiscardedStateTest` fails without the rule for a repair's sources, and without that for the map's epoch.
+`DiscardedStateTest` fails without the rule for a repair's sources, and without that for the map's epoch. The random runs have no moves; `DiscardedMoveTest` scripts those.
+
+One real cluster was formed by 0.3.0, upgraded without a finalization, and used with the commands of 0.3.0. It kept a commit from after a false confirmation when the holder returned,
+and again after all nodes had gone back to 0.3.0.
 
 ## Wrong guesses
 
