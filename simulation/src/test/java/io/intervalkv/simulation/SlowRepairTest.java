@@ -43,6 +43,9 @@ class SlowRepairTest {
   private static final Key KEY = Key.of("shipment");
   private static final String MARKER = "an unsecured value";
 
+  /** Fills a segment, which can thus be released before the entries that follow it. */
+  private static final byte[] VALUE = createValue();
+
   private final SplittableRandom random = new SplittableRandom(1);
   private SimulatedCluster cluster;
   private SimulatedClient client;
@@ -51,6 +54,14 @@ class SlowRepairTest {
   private SimulatedNode incomplete;
   private SimulatedNode absent;
   private FrameRule rangeQueries;
+
+  private static byte[] createValue() {
+    byte[] value = new byte[12 << 10];
+    new SplittableRandom(2).nextBytes(value);
+    byte[] marker = MARKER.getBytes(StandardCharsets.UTF_8);
+    System.arraycopy(marker, 0, value, value.length - marker.length, marker.length);
+    return value;
+  }
 
   private static ClusterConfiguration createConfiguration() {
     ClusterConfiguration base = ClusterConfiguration.DEFAULT;
@@ -96,7 +107,7 @@ class SlowRepairTest {
     startRepair(Releases.DEFAULT);
     Partition partition = isolateNode(absent);
     writeFiller();
-    writeValue(MARKER.getBytes(StandardCharsets.UTF_8));
+    writeValue(VALUE);
     SimulatedNode target = cluster.addNode(complete.getConfig().zone(), 1);
     cluster.waitUntil("the join", target::isRecovered);
     ClusterMap map = cluster.findLatestMap().orElseThrow();
@@ -204,7 +215,7 @@ class SlowRepairTest {
   private Partition damageUnsecuredEntry(int restartCount) {
     Partition partition = isolateNode(absent);
     writeFiller();
-    writeValue(MARKER.getBytes(StandardCharsets.UTF_8));
+    writeValue(VALUE);
     // The state must include the entry, or a restart would lose the replica's log.
     advanceSeconds(11);
     writeFiller();
@@ -215,6 +226,8 @@ class SlowRepairTest {
       complete.kill();
       complete.start();
       cluster.waitUntil("a leader", () -> hasRole(complete, ReplicaStatus.Role.LEADER));
+      // The damaged segment is released once all shards have flushed its entries.
+      advanceSeconds(11);
       writeFiller();
     }
     return partition;
@@ -227,7 +240,7 @@ class SlowRepairTest {
     rangeQueries.remove();
     cluster.waitUntilHealthy();
     assertThat(cluster.waitForResult(database.beginTransaction().getAsync(KEY)))
-        .contains(MARKER.getBytes(StandardCharsets.UTF_8));
+        .contains(VALUE);
     new ReplicaComparator(cluster).waitForConvergence();
   }
 
