@@ -39,7 +39,7 @@ states. The leader computes it from heartbeat responses, and announces it. Every
 - No other voter can supply the entry: each has answered that it lacks it, or waits for an earlier one itself. An unreachable voter may store it, so the leader waits. Starting that node ends the wait, even with an empty disk.
 
 Before either, the leader fetches the entry from any member that stores it, and sends it on like its own. It skips that only if it has truncated the entry and a complete majority holds it now,
-since a repair then costs less than a replay. Before format 7 it cannot fetch, and so waits until the entry is secured.
+since a repair then costs less than a replay. Before format 7 it cannot fetch, and so waits until the entry is secured. If its quorum needs that entry, it hands the leadership to a complete voter; without that, 1 of 6,000 Raft seeds hung.
 
 A restart forgets the secured index, but the start of a complete voter's store shows it. There are two exceptions. A recovery may have skipped damage, which `LogGaps` remembers. And the snapshot of a joining voter is secured only among the new voters.
 

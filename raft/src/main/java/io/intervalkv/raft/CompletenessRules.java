@@ -72,6 +72,22 @@ final class CompletenessRules {
         .orElse(null);
   }
 
+  /** Returns whether a voter waits for an unsecured entry that only another leader could supply. */
+  boolean needsEntriesWithoutFetch() {
+    if (context.host.canFetchEntries()) {
+      return false;
+    }
+    for (int i = 0; i < followers.size(); i++) {
+      AppendStream stream = followers.get(i).stream;
+      if (followers.get(i).isVoter
+          && stream.isAwaitingSnapshot()
+          && stream.getMissingIndex() > findSecuredIndex()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Returns whether {@code receiverId}, which lacks the entry at {@code index}, may become
    * incomplete. A voter may if that entry is secured, so that the majority does not include it, or

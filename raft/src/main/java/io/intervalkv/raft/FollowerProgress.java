@@ -127,6 +127,11 @@ final class FollowerProgress {
     return isVoter && isResponsive() && getCompleteIndex() >= 0 && stream.isAwaitingSnapshot();
   }
 
+  /** Returns whether the member is a voter that may be complete, and can get the whole log. */
+  boolean maySucceed() {
+    return isVoter && isResponsive() && isStateComplete && !stream.isAwaitingSnapshot();
+  }
+
   /** Returns whether a commit with this member could fill a disk with unsecured entries. */
   boolean isBlockedBySpace() {
     return !isStateComplete && !(canRetainEntries && context.host.canRetainEntries());

@@ -174,7 +174,7 @@ final class Leader {
 
   /**
    * Returns whether this leader has lost its quorum, or has committed its log and cannot serve: it
-   * is no voter, or its state machine is unusable.
+   * is no voter, or its state machine is unusable and no successor needs its entries.
    */
   boolean isStepDownRequired() {
     boolean isLogCommitted = log.getCommitIndex() >= termStartIndex && log.isMembershipCommitted();
@@ -185,7 +185,18 @@ final class Leader {
                     .allMatch(follower -> !follower.isVoter || follower.isResponsive()));
     return !hasQuorum
         || isHandoverStalled()
-        || (isLogCommitted && !(isVoter && context.isStateMachineUsable()));
+        || (isLogCommitted && (context.isStateMachineUsable() ? !isVoter : !isHandoverRunning()));
+  }
+
+  /**
+   * Returns whether each voter that may be complete and can catch up still lacks entries. The
+   * incomplete ones can commit without it, but a new term would only restart its catch-up.
+   */
+  private boolean isHandoverRunning() {
+    List<FollowerProgress> successors =
+        followers.stream().filter(FollowerProgress::maySucceed).toList();
+    return !successors.isEmpty()
+        && successors.stream().allMatch(follower -> follower.getReportedIndex() < termStartIndex);
   }
 
   /**
@@ -321,7 +332,9 @@ final class Leader {
     if (follower != null) {
       follower.stream.detectLostAppends(response.matchIndex());
       follower.recordState(response);
-      if (response.isStateComplete() && !context.isStateMachineUsable()) {
+      if (response.isStateComplete()
+          && (!context.isStateMachineUsable()
+              || (completeness.needsEntriesWithoutFetch() && !hasAppendQuorum()))) {
         offerLeadership(follower);
       }
     }
@@ -335,7 +348,8 @@ final class Leader {
 
   /**
    * Lets one voter per heartbeat campaign, once it holds the whole log. A leader without a usable
-   * state machine cannot wait for a commit, since its quorum may need a snapshot.
+   * state machine cannot wait for a commit, since its quorum may need a snapshot. Nor can one whose
+   * quorum needs entries that it cannot fetch.
    */
   private void offerLeadership(FollowerProgress follower) {
     if (!isTimeoutNowSent

@@ -123,6 +123,20 @@ class CompleteMajorityTest {
     cluster.waitUntil(() -> leader.replica.canChangeMembership(joint.finishReplacement()));
   }
 
+  @Test
+  void leadsWithoutAStateUntilTheCompleteVoterHasCaughtUp() {
+    leader.disk.isStateLost = true;
+    cluster.restartMember(leader);
+    cluster.minDiskDelayMillis = 15;
+    cluster.maxDiskDelayMillis = 15;
+    int electionCount = cluster.checker.getElectionCount();
+
+    cluster.unblockLinks();
+
+    assertThat(cluster.waitForLeader().id).isEqualTo(absent.id);
+    assertThat(cluster.checker.getElectionCount()).isEqualTo(electionCount + 2);
+  }
+
   private Membership addCompleteLearner() {
     SimulatedMember learner = cluster.startMember(4, cluster.createEmptyDisk(4));
     Membership membership = leader.replica.getMembership().withLearners(List.of(4), 0);

@@ -51,6 +51,7 @@ final class RepairFaultRun {
 
   void runAndVerify() {
     cluster.waitForLeader();
+    cluster.isConfirmingDisks = random.nextBoolean();
     int faultIntervalMillis = random.nextInt(20, 120);
     while (cluster.nowMillis < FAULT_DURATION_MILLIS) {
       cluster.runFor(1);
@@ -178,7 +179,21 @@ final class RepairFaultRun {
           cluster.restartInRecoveryMode(member, cluster.createLostDisk(member.id));
         }
       }
-      default -> {}
+      case 10 -> {
+        if (canDamage(member) && random.nextInt(3) == 0) {
+          member.saveCheckpoint();
+          member.disk.isStateLost = true;
+          member.disk.isRepairingLoss = true;
+          crashTemporarily(member, 1);
+        }
+      }
+      default -> {
+        for (int memberId : memberIds) {
+          if (cluster.getMember(memberId).isAlive && random.nextInt(3) > 0) {
+            crashTemporarily(cluster.getMember(memberId), random.nextInt(1, 50));
+          }
+        }
+      }
     }
   }
 

@@ -11,6 +11,16 @@ class RepairFaultTest {
   private static final long FIRST_SEED = Long.getLong("raft.firstSeed", 0);
   private static final long SEED_COUNT = Long.getLong("raft.seedCount", 500);
 
+  /** A leader with a gap could not fetch entries, and three of five voters needed them. */
+  @Test
+  void passesSeedThatOnceHung() {
+    RepairFaultRun run = new RepairFaultRun(4231);
+
+    run.runAndVerify();
+
+    assertThat(run.cluster.canFetchEntries).isFalse();
+  }
+
   @Test
   void staysRecoverableAfterTheLossOfAnyToleratedDisks() {
     Map<String, Long> totals = new TreeMap<>();

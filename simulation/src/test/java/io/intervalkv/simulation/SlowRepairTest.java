@@ -239,8 +239,7 @@ class SlowRepairTest {
     lost.start();
     rangeQueries.remove();
     cluster.waitUntilHealthy();
-    assertThat(cluster.waitForResult(database.beginTransaction().getAsync(KEY)))
-        .contains(VALUE);
+    assertThat(cluster.waitForResult(database.beginTransaction().getAsync(KEY))).contains(VALUE);
     new ReplicaComparator(cluster).waitForConvergence();
   }
 
