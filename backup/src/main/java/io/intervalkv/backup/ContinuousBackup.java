@@ -216,6 +216,7 @@ public final class ContinuousBackup {
         Thread.sleep(POLL_INTERVAL);
       }
       ChangePage page = readPage(cursor);
+      PageReader.checkReplyFormat(database);
       segment.addChanges(
           page.changes().stream().filter(change -> !WriteJob.isJobKey(change.key())).toList());
       cursor = page.nextCursor();

@@ -4,6 +4,7 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.EnumerationPage;
 import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.Key;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,7 @@ final class PageReader {
 
   record Page(List<Row> rows, Optional<EnumerationCursor> nextCursor) {}
 
+  private final Database database;
   private final PinnedSnapshot snapshot;
   private final Predicate<Key> keyFilter;
   private final TransferSettings settings;
@@ -26,15 +28,25 @@ final class PageReader {
       PinnedSnapshot snapshot,
       Predicate<Key> keyFilter,
       TransferSettings settings) {
+    this.database = database;
     this.snapshot = snapshot;
     this.keyFilter = keyFilter;
     this.settings = settings;
     this.throttle = Throttle.createForReads(database, settings);
   }
 
+  /** Throws if the rows that {@code database} has returned may lack their expiry times. */
+  static void checkReplyFormat(Database database) {
+    if (ToolAccess.getAccess(database).hasReceivedEarlierFormat()) {
+      throw new TransferException(
+          "the connection has an earlier format than the cluster, and omits expiry times; upgrade the proxy, and continue with --resume");
+    }
+  }
+
   Page readPage(EnumerationCursor cursor) throws InterruptedException {
     EnumerationPage page =
         Retries.callWithRetries(settings, () -> snapshot.readPage(cursor, PAGE_ROW_COUNT));
+    checkReplyFormat(database);
     List<Row> rows =
         page.rows().stream().map(value -> Objects.requireNonNull(Row.convertValue(value))).toList();
     // A page of deleted keys has no rows, but costs the node as much as a full one.

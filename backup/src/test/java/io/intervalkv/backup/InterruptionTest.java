@@ -3,14 +3,17 @@ package io.intervalkv.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.intervalkv.client.Administration;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,6 +70,31 @@ class InterruptionTest {
       assertThat(file).hasContent("{}\n");
       assertThat(workDirectory).doesNotExist();
     }
+  }
+
+  @Test
+  void storesNoRowThatMayLackItsExpiryTime() {
+    Object access =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Administration.class, ToolAccess.class},
+            (_, method, arguments) ->
+                method.getName().equals("hasReceivedEarlierFormat")
+                    ? true
+                    : method.invoke(database.getAdministration(), arguments));
+    Database session =
+        ClusterFixture.createProxy(
+            Database.class,
+            (method, arguments) ->
+                method.getName().equals("getAdministration")
+                    ? access
+                    : method.invoke(database, arguments));
+
+    assertThatThrownBy(
+            () ->
+                Backup.createBackup(session, new DirectoryStore(directory), PIN_DURATION, RESUMING))
+        .hasMessageContaining("upgrade the proxy");
+    assertThat(directory).isDirectoryNotContaining("glob:**.bin");
   }
 
   @Test

@@ -2,6 +2,11 @@ package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.ScanQuery;
+import io.intervalkv.client.tooling.ToolAccess;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.FormatState;
 import io.intervalkv.protocol.cluster.Release;
@@ -39,6 +44,37 @@ class RollingUpgradeTest {
           .filter(node -> !cluster.findLeader(0).orElseThrow().equals(node))
           .findFirst()
           .orElseThrow();
+
+  @Test
+  void reportsRepliesInTheEarlierFormatOnlyAfterTheFinalization() {
+    Database oldSession = cluster.waitForResult(operator.connect(DatabaseOptions.DEFAULT));
+    cluster.setReleaseSelector(() -> Releases.NEW);
+    Database newSession =
+        cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    Runnable reads =
+        () ->
+            List.of(oldSession, newSession)
+                .forEach(
+                    session ->
+                        cluster.waitForResult(
+                            session
+                                .beginSnapshotTransaction()
+                                .scanAsync(ScanQuery.of(Key.of("key")))));
+    reads.run();
+    upgradeAllNodes();
+    reads.run();
+    assertThat(ToolAccess.getAccess(oldSession).hasReceivedEarlierFormat()).isFalse();
+
+    requestFinalization();
+    cluster.waitUntil("the finalization", () -> getFormat().activeVersion() == NEW_VERSION);
+    for (int count = 0; count < 2; count++) {
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+      reads.run();
+    }
+
+    assertThat(ToolAccess.getAccess(oldSession).hasReceivedEarlierFormat()).isTrue();
+    assertThat(ToolAccess.getAccess(newSession).hasReceivedEarlierFormat()).isFalse();
+  }
 
   @Test
   void refusesFinalizationWhileAMemberIsOld() {

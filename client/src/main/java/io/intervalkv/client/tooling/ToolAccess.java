@@ -37,6 +37,12 @@ public interface ToolAccess {
    */
   long getPrecedingFenceVersion(IdempotencyKey key);
 
+  /**
+   * Returns whether a reply has had an earlier format than the cluster, and so rows without their
+   * expiry times. A proxy of the previous release causes that. Sends no request.
+   */
+  boolean hasReceivedEarlierFormat();
+
   /** Sends no request. */
   RestoreRun createRestoreRun();
 

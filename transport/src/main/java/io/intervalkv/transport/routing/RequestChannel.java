@@ -60,6 +60,9 @@ final class RequestChannel {
   /** The time of the latest reply, or 0. The listener sets it, which saves a read of the clock. */
   long lastReplyNanos;
 
+  /** That of the latest reply. */
+  int replyFormatVersion;
+
   private @Nullable String lastError;
   private boolean hasAnsweredConnection;
   private boolean isRecentlyUsed;
@@ -245,6 +248,7 @@ final class RequestChannel {
     @Override
     public void handleFrame(BinaryReader frame) {
       ReplyFrame reply = ReplyFrame.decode(frame);
+      replyFormatVersion = frame.getFormatVersion();
       if (!isRetired()) {
         hasAnsweredConnection = true;
         silenceStartNanos = 0;

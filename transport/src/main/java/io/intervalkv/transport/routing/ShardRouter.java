@@ -69,6 +69,7 @@ public final class ShardRouter implements ShardRequester {
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
   private volatile ClusterMap map;
+  private volatile boolean hasReceivedEarlierFormat;
   private @Nullable ClusterMapLoader initialLoader;
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
@@ -228,6 +229,11 @@ public final class ShardRouter implements ShardRequester {
 
   public PastVersionBound getPastVersionBound() {
     return pastVersionBound;
+  }
+
+  /** Returns whether a reply's format was below the cluster's active one. Thread-safe. */
+  public boolean hasReceivedEarlierFormat() {
+    return hasReceivedEarlierFormat;
   }
 
   /** Returns the cluster time, or the local time until a node has reported one. */
@@ -561,6 +567,9 @@ public final class ShardRouter implements ShardRequester {
       refresher.recordEpoch(channel, frame.mapEpoch(), frame.lastNodeId());
       channel.getLoad().recordReply(frame, nowNanos);
       channel.lastReplyNanos = nowNanos;
+      if (channel.replyFormatVersion < map.getFormat().activeVersion()) {
+        hasReceivedEarlierFormat = true;
+      }
       PendingRequest request = requests.findRequest(frame.requestId());
       Reply reply = frame.reply();
       // A node of format 6 sends no seed.

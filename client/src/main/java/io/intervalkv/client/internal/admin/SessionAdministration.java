@@ -75,6 +75,11 @@ public final class SessionAdministration implements Administration, ToolAccess {
   }
 
   @Override
+  public boolean hasReceivedEarlierFormat() {
+    return session.getRouter().hasReceivedEarlierFormat();
+  }
+
+  @Override
   public long estimateClusterMicros() {
     return this.<Long>awaitOperation(
         result -> result.complete(session.getRouter().getServerMicros()));
