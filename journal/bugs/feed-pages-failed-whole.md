@@ -15,6 +15,6 @@ A shard with a backlog is read again within the call, so one busy shard among hu
 A second tester found that this helped only with a backlog: a caught-up consumer waited for the dead shard until its timeout. A waiting call now reads the other shards again every 250 ms.
 The first version also gave the first shard the large request blindly, and waited for it even if it was dead.
 
-**Tests.** `ChangeFeedTest.returnsAChangeThatArrivesWhileItWaitsForAnotherShard`, `ChangeFeedTest.deliversTheChangesOfOtherShardsWhileOneDoesNotAnswer`, `boundsPagesOfTheLargestValues` and `fillsAPageFromOneBusyShard`.
+**Tests.** `ChangeFeedTest.returnsAChangeThatArrivesWhileItWaitsForAnotherShard`, `ChangeFeedTest.deliversTheChangesOfOtherShardsWhileOneDoesNotAnswer`, `boundsPagesOfTheLargestValues` and `fillsAPageFromOneBusyShard`; `ReadChangesBudgetTest`.
 
 **Cost.** A large value takes one more round trip, and such values are read one at a time. The gateway admits a sixth as many concurrent `ReadChanges` calls. The bound needs format 7.
