@@ -123,8 +123,12 @@ export class Transaction {
     if (ttlMs !== undefined && !(ttlMs > 0 && Number.isFinite(ttlMs))) {
       throw new RangeError(`expected a finite ttlMs > 0, but got ${ttlMs}`);
     }
-    const encodedTtl = ttlMs === undefined ? undefined : encodeInteger(Math.ceil(ttlMs));
-    this.#addWrite({ key: encodeKey(key), put: encodeBytes(value), ttlMs: encodedTtl });
+    if (ttlMs === undefined) {
+      this.#addWrite({ key: encodeKey(key), put: encodeBytes(value) });
+    } else {
+      const putExpiring = { value: encodeBytes(value), ttlMs: encodeInteger(Math.ceil(ttlMs)) };
+      this.#addWrite({ key: encodeKey(key), putExpiring });
+    }
   }
 
   /** Creates or replaces a signed 64-bit counter. */

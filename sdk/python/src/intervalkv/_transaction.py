@@ -22,8 +22,11 @@ class Writer:
         """Stores bytes, or the UTF-8 bytes of a string. The row is deleted after `ttl` seconds."""
         if ttl is not None and not 0 < ttl < math.inf:
             raise ValueError(f"expected a finite ttl > 0, but got {ttl}")
-        ttl_ms = None if ttl is None else math.ceil(ttl * 1000)
-        self._add_write(pb.Write(key=encode_key(key), put=encode_text(value), ttl_ms=ttl_ms))
+        if ttl is None:
+            self._add_write(pb.Write(key=encode_key(key), put=encode_text(value)))
+        else:
+            put = pb.ExpiringPut(value=encode_text(value), ttl_ms=math.ceil(ttl * 1000))
+            self._add_write(pb.Write(key=encode_key(key), put_expiring=put))
 
     def put_counter(self, key: Key, value: int) -> None:
         """Creates or replaces a signed 64-bit counter."""

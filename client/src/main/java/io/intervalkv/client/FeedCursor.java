@@ -1,13 +1,13 @@
 package io.intervalkv.client;
 
 import io.intervalkv.protocol.CrcSuffix;
+import io.intervalkv.protocol.FeedChecksums;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
-import io.intervalkv.protocol.message.FeedChecksums;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;

@@ -89,18 +89,13 @@ final class Requests {
       throw new IllegalArgumentException("a write has no key");
     }
     Key key = decodeKey(write.getKey());
-    if (write.getTtlMs() != 0 && !write.hasPut()) {
-      throw new IllegalArgumentException("the write of key " + key + " has ttl_ms, but is no put");
-    }
     switch (write.getMutationCase()) {
-      case PUT -> {
-        byte[] value = write.getPut().toByteArray();
-        if (write.getTtlMs() == 0) {
-          transaction.put(key, value);
-        } else {
-          transaction.put(key, value, Duration.ofMillis(write.getTtlMs()));
-        }
-      }
+      case PUT -> transaction.put(key, write.getPut().toByteArray());
+      case PUT_EXPIRING ->
+          transaction.put(
+              key,
+              write.getPutExpiring().getValue().toByteArray(),
+              Duration.ofMillis(write.getPutExpiring().getTtlMs()));
       case PUT_COUNTER -> transaction.putCounter(key, write.getPutCounter());
       case ADD -> {
         Add add = write.getAdd();

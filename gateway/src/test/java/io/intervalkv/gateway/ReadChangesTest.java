@@ -13,6 +13,7 @@ import io.intervalkv.gateway.v1.Change;
 import io.intervalkv.gateway.v1.ChangePage;
 import io.intervalkv.gateway.v1.Delete;
 import io.intervalkv.gateway.v1.Error.Code;
+import io.intervalkv.gateway.v1.ExpiringPut;
 import io.intervalkv.gateway.v1.Key;
 import io.intervalkv.gateway.v1.ReadChangesRequest;
 import io.intervalkv.gateway.v1.ReadChangesResponse;
@@ -31,7 +32,7 @@ class ReadChangesTest {
   @Test
   void reportsTheExpiryOfAPutAndThenItsDelete() throws Exception {
     database.getFeeds().createFeed("holds", ChangeFeeds.DEFAULT_RETENTION);
-    Write.Builder put = createPut("a", "1").setTtlMs(100);
+    Write.Builder put = createExpiringPut("a", 100);
     put.setKey(put.getKey().toBuilder().setNamespace("holds"));
     long version = gateway.commitWrites(put).getCommitted().getVersion();
 
@@ -45,10 +46,15 @@ class ReadChangesTest {
         .isBetween(version + 100_000, changes.getLast().getVersion());
     assertThat(changes.getLast().getExpiryMicros()).isZero();
     assertThat(changes.getLast().hasData()).isFalse();
-    for (Write.Builder write :
-        List.of(createPut("b", "1").setTtlMs(-1), createWrite("b").setPutCounter(1).setTtlMs(1))) {
+    for (Write.Builder write : List.of(createExpiringPut("b", -1), createExpiringPut("b", 0))) {
       assertThat(gateway.commitWrites(write).getError().getCode()).isEqualTo(Code.INVALID_REQUEST);
     }
+  }
+
+  private static Write.Builder createExpiringPut(String key, long ttlMillis) {
+    return createWrite(key)
+        .setPutExpiring(
+            ExpiringPut.newBuilder().setValue(ByteString.copyFromUtf8("1")).setTtlMs(ttlMillis));
   }
 
   @Test

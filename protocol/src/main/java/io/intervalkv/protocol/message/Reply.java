@@ -1,5 +1,6 @@
 package io.intervalkv.protocol.message;
 
+import io.intervalkv.protocol.FeedChecksums;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.access.OwnedIds;

@@ -2,6 +2,7 @@ package io.intervalkv.protocol.message;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.DeferredReads;
+import io.intervalkv.protocol.FeedChecksums;
 import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.storage.state.StoredRow;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -146,6 +147,7 @@ class RowCacheTest {
 
   private static byte[] readValue(RowCache cache, CachedRow row) {
     BinaryWriter writer = new BinaryWriter();
+    writer.setFormatVersion(FormatRange.SUPPORTED.maxVersion());
     cache.encodeValue(row, writer);
     return new BinaryReader(writer.toByteArray()).readNullableBytes();
   }

@@ -1,10 +1,10 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.protocol.FeedChecksums;
 import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.message.ChangedRow;
 import io.intervalkv.protocol.message.ErrorCode;
-import io.intervalkv.protocol.message.FeedChecksums;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;

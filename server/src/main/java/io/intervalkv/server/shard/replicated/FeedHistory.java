@@ -1,11 +1,11 @@
 package io.intervalkv.server.shard.replicated;
 
+import io.intervalkv.protocol.FeedChecksums;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
-import io.intervalkv.protocol.message.FeedChecksums;
 import java.util.ArrayList;
 import java.util.List;
 

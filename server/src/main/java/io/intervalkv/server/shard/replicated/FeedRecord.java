@@ -1,13 +1,13 @@
 package io.intervalkv.server.shard.replicated;
 
 import io.intervalkv.protocol.CrcSuffix;
+import io.intervalkv.protocol.FeedChecksums;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.message.ChangedRow;
-import io.intervalkv.protocol.message.FeedChecksums;
 import io.intervalkv.storage.state.StoredRow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

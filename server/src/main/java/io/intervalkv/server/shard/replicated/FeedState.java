@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.replicated;
 
+import io.intervalkv.protocol.FeedChecksums;
 import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.FeedNamespaces;
 import io.intervalkv.protocol.Key;
@@ -7,7 +8,6 @@ import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.FormatRange;
-import io.intervalkv.protocol.message.FeedChecksums;
 import io.intervalkv.protocol.message.FeedSummary;
 import java.util.concurrent.TimeUnit;
 

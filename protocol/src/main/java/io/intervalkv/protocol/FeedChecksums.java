@@ -1,4 +1,4 @@
-package io.intervalkv.protocol.message;
+package io.intervalkv.protocol;
 
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
