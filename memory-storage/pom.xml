@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.intervalkv</groupId>
     <artifactId>intervalkv-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.4.0-SNAPSHOT</version>
   </parent>
   <artifactId>intervalkv-memory-storage</artifactId>
   <description>In-memory files and an in-memory storage engine, for the simulator and tests.</description>

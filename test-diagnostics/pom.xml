@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.intervalkv</groupId>
     <artifactId>intervalkv-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.4.0-SNAPSHOT</version>
   </parent>
   <artifactId>intervalkv-test-diagnostics</artifactId>
   <description>JUnit's settings for all modules: thread dumps and node logs of failed tests.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.intervalkv</groupId>
     <artifactId>intervalkv-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.4.0-SNAPSHOT</version>
   </parent>
   <artifactId>intervalkv-testkit</artifactId>
   <description>An in-process cluster for the tests of applications.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.intervalkv</groupId>
     <artifactId>intervalkv-parent</artifactId>
-    <version>0.3.0-SNAPSHOT</version>
+    <version>0.4.0-SNAPSHOT</version>
   </parent>
   <artifactId>intervalkv-tools</artifactId>
   <description>The commands demo, bench, simulate and verify, and the release archive.</description>

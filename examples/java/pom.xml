@@ -22,7 +22,7 @@
     <dependency>
       <groupId>io.intervalkv</groupId>
       <artifactId>intervalkv-client</artifactId>
-      <version>0.3.0-SNAPSHOT</version>
+      <version>0.4.0-SNAPSHOT</version>
     </dependency>
   </dependencies>
 
