@@ -18,7 +18,7 @@ On another shard they would add a participant to every transaction. The hash pos
 
 ## The sizes of the digests
 
-A day at the peak has n = 1.3e10 keys, so about n^2 = 2^67 pairs coexist per day.
+Format 7 [adds 64 bits](bugs/short-request-digest.md) to the value digest of this table. A day at the peak has n = 1.3e10 keys, so about n^2 = 2^67 pairs coexist per day.
 
 | Event | Needs | Probability | Effect |
 |---|---|---|---|

@@ -78,6 +78,14 @@ The changelog made `status --verify-replicas` a step of the upgrade, because ear
 checksums in the state, a rebuild may have copied it to the majority, and a repair by majority would then delete the last good copy. An automatic comparison could only report it, after reading all data in moments without writes.
 The upgrade neither causes nor spreads such damage, so the changelog now names the log line that makes the comparison worthwhile.
 
+## A real upgrade from 0.3.0
+
+Three nodes of `a048fa77` with TLS and a feed were upgraded, rolled back, upgraded and finalized, under 150 idempotent reservations a second from `bench` of `a048fa77`. `status --wait` replaced `node wait`, and the nodes had no warm-up.
+In one run of the first build with format 7, the history of 34,778 transactions had no violation and no unknown outcome, and the replicas were equal. Consumers of both builds received the same 34,778 changes. The latency limits were missed, at load averages near 100 on 32 cores.
+
+An independent tester repeated it under faults, and found four faults of mixed builds: the old `restore --abandon`, expiry times behind an old proxy and [an old gateway](bugs/released-gateway-dropped-ttl.md), and new cursors in old consumers.
+The simulator found [differing feed headers](bugs/feed-header-differed-after-upgrade.md). [The split of the formats](bugs/format-6-changed-in-place.md) lists each difference.
+
 ## Upgrades of real clusters to 0.3.0
 
 Six nodes of each release got 5,000 rows of up to 1 MiB with 500 deletes, 200 counters, 300 idempotency keys and a backup. Three nodes were then paused under a load of bookings, which left 12 transactions undecided.
