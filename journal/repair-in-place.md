@@ -112,6 +112,8 @@ healthy at that point. A joint membership lasts longer only if the staying voter
 `RecoveryChecker` checks step 4 after each task of a simulated node. The existing faults rarely overlap a repair with an outage, so `RepairFaults` stages that. With both rules removed, 18 of its first 150 seeds failed, after damaged logs, joins
 and drains; with them, none. `RepairFaultTest` checks the same on Raft alone. One of its first 2,000 seeds failed: a joining leader took its own snapshot for secured. 12,000 passed after that fix.
 
+Three of the next 1,500 seeds with slow repairs failed: a gap that format 6 forgot, a hang at the vote floor, and a staged full disk that the check of pins did not count. After those fixes, 2,400 new ones passed.
+
 ## Measurements
 
 Single runs of three processes on a shared, saturated machine, so only the bytes are meaningful. They include all other traffic of the two senders.
