@@ -19,6 +19,9 @@ They were compared by reasoning; only the last was built.
 
 An abandonment deletes the plan before the outcome. So a process that creates the outcome a second time finds no plan, and publishes nothing.
 
+The outcome of an abandonment is an empty object. It was a JSON document at first, and an independent tester showed that `--abandon` then failed on a volume that the backup had filled, and kept the pin.
+A store that refuses even an empty object still needs some space first, but the pin is released.
+
 A running process looks for the abandonment every 2 s. It then deletes the segments that have its own token, which it may have stored after the other's listing.
 
 `BackupRaceTest` runs up to two backups and two abandonments in random orders of their store calls, with crashes and lost replies.

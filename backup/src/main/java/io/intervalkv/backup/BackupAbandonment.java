@@ -37,7 +37,14 @@ final class BackupAbandonment {
       throws IOException {
     BackupAbandonment abandonment = new BackupAbandonment(store);
     if (abandonment.plan.isPresent()) {
-      BackupOutcome.decideOutcome(store, abandonment.plan.get(), BackupOutcome.ABANDONED);
+      try {
+        BackupOutcome.decideOutcome(store, abandonment.plan.get(), BackupOutcome.ABANDONED);
+      } catch (IOException exception) {
+        // A store that refuses even an empty object must not also fill the nodes' disks.
+        SnapshotPins.releasePin(
+            connector, SnapshotToken.parse(abandonment.plan.get().snapshotToken()), log);
+        throw exception;
+      }
     }
     Set<String> names = store.listObjects().keySet();
     List<SnapshotToken> tokens = BackupPlan.listPins(store, names);

@@ -3,6 +3,7 @@ package io.intervalkv.backup;
 import io.intervalkv.client.SnapshotToken;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * outcome for its plan wins. The object is deleted only after the plan or with a manifest, so a
  * late second outcome has no effect. See journal/backup-outcome.md.
  *
- * @param manifest null if the backup is abandoned
+ * @param manifest null if the backup is abandoned. That object is empty, so that it fits on a full
+ *     volume.
  */
 record BackupOutcome(@Nullable Manifest manifest) {
   static final String NAME_PREFIX = ObjectStore.WORK_PREFIX + "outcome";
@@ -22,10 +24,11 @@ record BackupOutcome(@Nullable Manifest manifest) {
    */
   static void decideOutcome(ObjectStore store, BackupPlan plan, BackupOutcome proposal)
       throws IOException {
-    Optional<BackupOutcome> outcome =
-        JsonFiles.createObject(store, formatName(plan), proposal)
-            ? Optional.of(proposal)
-            : findOutcome(store, plan);
+    boolean isCreated =
+        proposal.equals(ABANDONED)
+            ? store.createObject(formatName(plan), new byte[0])
+            : JsonFiles.createObject(store, formatName(plan), proposal);
+    Optional<BackupOutcome> outcome = isCreated ? Optional.of(proposal) : findOutcome(store, plan);
     Optional<Manifest> manifest = outcome.map(BackupOutcome::manifest);
     if (!plan.isStored(store)) {
       store.deleteObject(formatName(plan));
@@ -45,7 +48,13 @@ record BackupOutcome(@Nullable Manifest manifest) {
 
   private static Optional<BackupOutcome> findOutcome(ObjectStore store, BackupPlan plan)
       throws IOException {
-    return JsonFiles.findObject(store, formatName(plan), BackupOutcome.class);
+    OptionalLong sizeBytes = store.findSize(formatName(plan));
+    if (sizeBytes.isEmpty()) {
+      return Optional.empty();
+    }
+    return sizeBytes.getAsLong() == 0
+        ? Optional.of(ABANDONED)
+        : JsonFiles.findObject(store, formatName(plan), BackupOutcome.class);
   }
 
   private static String formatName(BackupPlan plan) {

@@ -25,6 +25,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes that complete and abandon one backup, in random orders of their store calls. */
@@ -138,6 +140,33 @@ class BackupRaceTest extends ClusterFixture {
     store.deleteObject(delayedNames.getFirst());
 
     assertThat(BackupReader.verifyBackup(new BackupSource(store), SERIAL).rowCount()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesThePinOfABackupInAFullStore(boolean acceptsEmptyObjects) throws Exception {
+    ObjectStore store = new MemoryStore();
+    BackupPlan.createPlan(database, store, TIMEOUT, SERIAL);
+    store.createObject(Manifest.formatSegmentName(0, 0), new byte[1]);
+    ObjectStore fullStore =
+        createProxy(
+            ObjectStore.class,
+            (method, arguments) -> {
+              if (method.getName().equals("createObject")
+                  && (!acceptsEmptyObjects || ((byte[]) arguments[1]).length > 0)) {
+                throw new InvocationTargetException(new IOException("No space left on device"));
+              }
+              return method.invoke(store, arguments);
+            });
+
+    if (acceptsEmptyObjects) {
+      Backup.abandonBackup(() -> sharedSession, fullStore, _ -> {});
+      assertThat(store.listObjects()).isEmpty();
+    } else {
+      assertThatThrownBy(() -> Backup.abandonBackup(() -> sharedSession, fullStore, _ -> {}))
+          .hasMessageContainingAll("No space left", "repeat the command");
+    }
+    assertThat(database.getAdministration().getClusterStatus().pins()).isEmpty();
   }
 
   @Test

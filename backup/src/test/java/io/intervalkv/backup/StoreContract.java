@@ -49,6 +49,19 @@ abstract class StoreContract extends ClusterFixture {
     }
   }
 
+  @Test
+  void abandonsABackup() throws Exception {
+    try (ObjectStore store = openStore()) {
+      BackupPlan plan = BackupPlan.createPlan(database, store, TIMEOUT, STARTING);
+      BackupOutcome.decideOutcome(store, plan, BackupOutcome.ABANDONED);
+      assertThat(BackupOutcome.isAbandoned(store, plan)).isTrue();
+
+      Backup.abandonBackup(cluster::connect, store, _ -> {});
+
+      assertThat(store.listObjects()).isEmpty();
+    }
+  }
+
   /** The races overlap, because a server can delay the losers of each for seconds. */
   @Test
   void createsAnObjectOnlyOnceAmongConcurrentWriters() throws Exception {
