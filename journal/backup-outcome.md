@@ -23,6 +23,8 @@ The outcome of an abandonment is an empty object. It was a JSON document at firs
 A store that refuses even an empty object still needs some space first, but the pin is released.
 
 A running process looks for the abandonment every 2 s. It then deletes the segments that have its own token, which it may have stored after the other's listing.
+An independent tester made such a segment of changes arrive in a later, complete backup, whose restore then failed: on a slow link the process had skipped its deletion. It now reads again with more time,
+and a restore ignores last segments of another backup (`ChangeLogTest.ignoresALateSegmentOfAnAbandonedBackup`). A later continuous backup that reaches such a segment still exits.
 
 `BackupRaceTest` runs up to two backups and two abandonments in random orders of their store calls, with crashes and lost replies.
 

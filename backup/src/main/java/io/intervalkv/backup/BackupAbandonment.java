@@ -72,14 +72,8 @@ final class BackupAbandonment {
     }
     for (Map.Entry<String, Long> object : sizesByName.entrySet()) {
       String name = object.getKey();
-      long readNanos = System.nanoTime();
       try {
-        if (Backup.isSegment(name)
-            && BlockFormat.readTrailer(store, name, object.getValue())
-                .trailer()
-                .snapshotToken()
-                .equals(plan.snapshotToken())
-            && System.nanoTime() - readNanos < MAX_READ_AGE_NANOS) {
+        if (Backup.isSegment(name) && isOwnSegment(store, plan, name, object.getValue())) {
           store.deleteObject(name);
         }
       } catch (IOException | MalformedDataException exception) {
@@ -90,6 +84,18 @@ final class BackupAbandonment {
       }
     }
     return true;
+  }
+
+  /** Repeats a read that a pause may have outdated, with more time for a slow store. */
+  private static boolean isOwnSegment(
+      ObjectStore store, BackupPlan plan, String name, long sizeBytes) throws IOException {
+    for (long maxAgeNanos = MAX_READ_AGE_NANOS; ; maxAgeNanos *= 2) {
+      long readNanos = System.nanoTime();
+      String token = BlockFormat.readTrailer(store, name, sizeBytes).trailer().snapshotToken();
+      if (System.nanoTime() - readNanos < maxAgeNanos) {
+        return token.equals(plan.snapshotToken());
+      }
+    }
   }
 
   /** No process can complete a backup whose plan is damaged. */

@@ -12,7 +12,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -106,14 +108,32 @@ final class ChangeLog {
     return String.format(Locale.ROOT, "%s%013d%s", NAME_PREFIX, segmentIndex, NAME_SUFFIX);
   }
 
-  /** Counts a missing segment too, if a later one exists. */
+  /**
+   * Counts a missing segment too, if a later one exists. Omits the last ones if they belong to an
+   * abandoned backup, whose process can store them after this one has taken the location.
+   */
   long countSegments() throws IOException {
-    return store.listObjects().keySet().stream()
-        .filter(ChangeLog::isSegmentName)
-        .map(name -> name.substring(NAME_PREFIX.length(), name.length() - NAME_SUFFIX.length()))
-        .mapToLong(digits -> Long.parseLong(digits) + 1)
-        .max()
-        .orElse(0);
+    for (Map.Entry<String, Long> object :
+        new TreeMap<>(store.listObjects()).descendingMap().entrySet()) {
+      String name = object.getKey();
+      if (isSegmentName(name) && !belongsToOtherBackup(name, object.getValue())) {
+        return Long.parseLong(name, NAME_PREFIX.length(), name.length() - NAME_SUFFIX.length(), 10)
+            + 1;
+      }
+    }
+    return 0;
+  }
+
+  /** A damaged segment counts as one of this backup, so that its damage is reported. */
+  private boolean belongsToOtherBackup(String name, long sizeBytes) throws IOException {
+    try {
+      return !BlockFormat.readTrailer(store, name, sizeBytes)
+          .trailer()
+          .snapshotToken()
+          .equals(snapshotToken.toString());
+    } catch (MalformedDataException _) {
+      return false;
+    }
   }
 
   /** Like {@link #countSegments}, but throws if no time after some segment can be restored. */
