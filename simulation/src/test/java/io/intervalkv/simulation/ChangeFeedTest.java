@@ -28,11 +28,13 @@ import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest extends ScriptedClusterFixture {
   private static final String NAMESPACE = Key.DEFAULT_NAMESPACE;
@@ -165,6 +167,24 @@ class ChangeFeedTest extends ScriptedClusterFixture {
     setFreeBytes(cluster.getNodes().getLast(), DISK_BYTES / 10);
 
     assertThat(readChanges(Duration.ofSeconds(60))).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a report of low space counts for 5 s, also after the space has returned",
+      withExceptions = CompletionException.class)
+  void keepsAllChangesAfterTwoShortagesThatDoNotOverlap() {
+    commitWrites(transaction -> keys.forEach(key -> transaction.put(key, VALUE)));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(50));
+
+    for (SimulatedNode node : cluster.getNodes().subList(1, 3)) {
+      setFreeBytes(node, DISK_BYTES / 5);
+      cluster.getScheduler().advanceTime(Duration.ofMillis(1500));
+      setFreeBytes(node, DISK_BYTES);
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+    }
+
+    assertThat(readChanges(Duration.ofSeconds(5))).hasSize(2);
   }
 
   @Test
