@@ -77,6 +77,14 @@ def test_reports_each_commit_that_a_close_in_a_signal_handler_interrupts(open_fo
         database.run_transaction(write_row)
 
 
+@pytest.mark.parametrize("token", [None, b"token", "\ud800"])
+def test_claims_no_failure_of_a_request_with_an_invalid_token(open_form, gateway, name, token):
+    with pytest.raises(OutcomeUnknownError):
+        open_form("blocking", gateway.address).run_idempotent(
+            IdempotencyKey("test", name), lambda _: b"", after=token
+        )
+
+
 def test_refuses_a_misspelled_option_in_javascript(open_form, gateway, name):
     with pytest.raises(TypeError, match="but got min"):
         open_form("node", gateway.address).run_transaction(

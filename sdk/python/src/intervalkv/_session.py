@@ -118,6 +118,7 @@ class AsyncDatabase:
         idempotency_key = pb.IdempotencyKey(scope=key.scope, name=key.name, request=key.request)
         try:
             options = pb.TransactionOptions(idempotency_key=idempotency_key, tag=tag)
+            options.session_token = max(self._session_token, after)
             deadline = self._start_call(timeout)
         except Exception as error:
             # An earlier call with the key may have committed.

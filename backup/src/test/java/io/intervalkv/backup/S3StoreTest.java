@@ -113,6 +113,12 @@ class S3StoreTest extends StoreContract {
     return ObjectStore.openStore(url, STARTING);
   }
 
+  /** The first write probes the server. */
+  @Override
+  void prepareRaces(ObjectStore store) throws Exception {
+    store.createObject("first", new byte[1]);
+  }
+
   @Test
   void namesAnAbsentBucket() {
     try (ObjectStore store =

@@ -62,12 +62,14 @@ abstract class StoreContract extends ClusterFixture {
     }
   }
 
+  void prepareRaces(ObjectStore store) throws Exception {}
+
   /** The races overlap, because a server can delay the losers of each for seconds. */
   @Test
   void createsAnObjectOnlyOnceAmongConcurrentWriters() throws Exception {
     try (ObjectStore store = openStore();
         ExecutorService executor = Executors.newCachedThreadPool()) {
-      store.createObject("first", new byte[1]);
+      prepareRaces(store);
       List<Future<List<Future<Boolean>>>> races = new ArrayList<>();
       for (int index = 0; index < 50; index++) {
         String name = "object" + index;

@@ -103,7 +103,7 @@ class ClusterTimeTest {
       cluster.findLeader(shardId).orElseThrow().getMachine().advanceClocks(-30_000);
       for (int trial = 0; trial < 200; trial++) {
         assertSnapshotIsFresh(
-            keys.get(trial % 2), keys.get(1 - trial % 2), () -> SnapshotFreshness.SESSION_START);
+            keys.get(trial % 2), keys.get(1 - trial % 2), () -> SnapshotFreshness.FIRST_READ);
       }
       cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
       waitUntilSynchronized();

@@ -31,7 +31,7 @@ class HandoverOrderTest extends ScriptedClusterFixture {
       raceCount += checkOrder((byte) round) ? 1 : 0;
       cluster.getScheduler().advanceTime(Duration.ofMillis(503));
     }
-    assertThat(raceCount).isGreaterThanOrEqualTo(15);
+    assertThat(raceCount).isGreaterThanOrEqualTo(25);
   }
 
   /**

@@ -50,6 +50,14 @@ class FrameCodecTest {
   }
 
   @Test
+  void keepsItsEncodingInTheEarlierFormat() {
+    for (Encodable frame : generateFrames(100)) {
+      byte[] bytes = frame.encodeToBytes();
+      assertThat(decodeFrame(frame, bytes).encodeToBytes()).isEqualTo(bytes);
+    }
+  }
+
+  @Test
   void refusesTruncatedAndExtendedFrames() {
     for (Encodable frame : generateFrames(20)) {
       byte[] bytes = frame.encodeToBytes();

@@ -138,6 +138,13 @@ class PeerFrameTest {
 
   @ParameterizedTest
   @MethodSource("listFrames")
+  void keepsItsEncodingInTheEarlierFormat(PeerFrame frame) {
+    byte[] bytes = frame.encodeToBytes();
+    assertThat(PeerFrame.decode(new BinaryReader(bytes)).encodeToBytes()).isEqualTo(bytes);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFrames")
   void rejectsTruncatedFrame(PeerFrame frame) {
     byte[] bytes = frame.encodeToBytes(FORMAT_VERSION);
     BinaryReader reader = new BinaryReader(Arrays.copyOf(bytes, bytes.length - 1), FORMAT_VERSION);
