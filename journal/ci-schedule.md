@@ -24,6 +24,30 @@ A temporary cluster always saves its logs, since it usually closes before JUnit 
 The Python package's tools come from whatever indexes `pip` has configured. With only directories of wheels reachable, its linter, its type checker and 186 conformance tests passed.
 conda-forge was no alternative: it lacked the pinned releases of `grpcio` and `mypy`.
 
+## Repetitions
+
+Each run was one class in a new JVM, on the newest build of its time. The classes of `tools` ran on all 32 cores, at load averages of 24 to 169. Two to four of the others shared 4 of those cores.
+The aim was 20 runs of each class; the time did not suffice for most.
+
+| Runs | Classes |
+|---|---|
+| 28 | `ContinuousBackupCommandTest` |
+| 27 | `ContinuousBackupTest`, `RealTimeSchedulerTest` |
+| 26 | `IdleConnectionTest` |
+| 25 | `GatewayOverloadTest` |
+| 20 | `ProcessExitTest` |
+| 19 | `ClientCommandsTest` |
+| 18 | `BenchCommandTest`, `GatewayIsolationTest`, `GatewayLimitsTest`, `GrantsTest`, `LocalFaultTest`, `MembershipUnderLoadTest`, `ServerCommandTest`, `VerificationRunTest` |
+| 17 | `BenchWorkloadsTest`, `PostgresPeerTest`, `RocksDbLimitsTest` |
+| 16 | `S3StoreTest` |
+| 8 | `ClusterCommandTest`, `DiskFaultProcessTest`, `MonitoringTest`, `NettyTransportTest`, `ReleasedFeedTest`, `RestoreTest`, `SessionIoLoopTest`, `TransferCommandsTest` |
+| 7 | `ReleasedFilesTest`, `TransactionApiTest` |
+
+Of these 461 runs, one failed: in `ServerCommandTest`, the warm-up exceeded its 16 s at a load average of 102, beside three other clusters on its cores. That looks like starvation, but there is no thread dump, and nothing was changed.
+Not counted are two runs of the old `GatewayOverloadTest`, of which one hung, and one test JVM that did not start, probably because two Maven processes shared its directory.
+
+One run of `.ci/run` beside these repetitions and other builds took 33 minutes. Its two failed classes were deterministic regressions. An idle machine was not measured.
+
 ## Tests that pass by their seed
 
 A simulation is deterministic, but any new message or random draw changes what each seed does. To imitate such a change, a scratch build added an offset to the seed of the `Scheduler`.
@@ -38,13 +62,14 @@ A simulation is deterministic, but any new message or random draw changes what e
 | `SlowLeaderTest`, `HealthReportTest` | 0 of 2 | Unchanged. They no longer have an expected failure |
 | `DamagedReplicaTest.nextScrubPassCoversARewrittenDatabase` | 1 of 25 | Unchanged: the first pass ended before the test's second fault |
 
-Most other classes ran with two offsets. These cases each failed once, and were neither traced nor changed:
+Most other classes ran with two offsets. These cases failed, and were neither traced nor changed:
 
 - `GatheredLeadersTest`: a failover of 68 ms after a kill, against 60, and of 307 ms with a slow link, against 300.
 - `LargeValueFloodTest.repeatsReservationsRarelyAfterALongWait`: 71 commits, against more than 80.
 - `LeadershipPolicyTest.movesLeadersOfImpairedNodesTogether` with CPU steal: 2.88 s, against 0.05.
 - `ClusterTimeTest.keepsOrderAfterOneRawClockHasJumpedForward`: an empty `Optional`.
-- `ClockErrorTest.followsNoJumpOfBothClocksOfOneNode`: a version 262 ms ahead, before the later changes of the cluster time.
+- `ClockErrorTest.followsNoJumpOfBothClocksOfOneNode`: a version 262 ms ahead. On a later build, that recurred with one of five offsets.
+- `ClusterTimeTest.addsNoWaitToTheReplicationRoundBetweenDistantZones`, with two of those five: 13.3 ms, against 13.
 - `SimulationTest.passesSeedsWithAnOverloadAndReachesShedding`: no seed reached one of its counters.
 
 So a change that alters every seed can be expected to break about three tests. Their limits hold for most seeds, and not for all. The module must run on the final commit.
