@@ -10,5 +10,5 @@
 
 **Cost.** A pin or a feed can fill one small disk, whose node then stops. `status` names it from twice its reserve on.
 
-**Open.** A second tester showed that two shortages of 1.5 s, 2 s apart, still count as one of a majority, because a report counts for 5 s. The remedy is to count a node only if it has reported between two reports of
-the other. It shifts the simulator's fixed seeds, and no time was left to run them. `ChangeFeedTest.keepsAllChangesAfterTwoShortagesThatDoNotOverlap` is expected to fail.
+**Later.** A second tester showed that two shortages of 1.5 s, 2 s apart, counted as one of a majority, because a report counts for 5 s. A node now counts only if it has reported between two reports of
+the other. `ChangeFeedTest.keepsAllChangesAfterTwoShortagesThatDoNotOverlap` shows it.

@@ -28,13 +28,11 @@ import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest extends ScriptedClusterFixture {
   private static final String NAMESPACE = Key.DEFAULT_NAMESPACE;
@@ -170,9 +168,6 @@ class ChangeFeedTest extends ScriptedClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a report of low space counts for 5 s, also after the space has returned",
-      withExceptions = CompletionException.class)
   void keepsAllChangesAfterTwoShortagesThatDoNotOverlap() {
     commitWrites(transaction -> keys.forEach(key -> transaction.put(key, VALUE)));
     cluster.getScheduler().advanceTime(Duration.ofSeconds(50));

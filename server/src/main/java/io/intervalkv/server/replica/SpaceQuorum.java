@@ -52,7 +52,7 @@ final class SpaceQuorum {
   /** Returns the report that the leader must obey, or null if a quorum has space. */
   Request.@Nullable ReportLowDiskSpace addReport(Request.ReportLowDiskSpace report, long nowNanos) {
     long expiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
-    lowSpace.expiryNanosByNodeId.put(report.nodeId(), expiryNanos);
+    Long previousExpiryNanos = lowSpace.expiryNanosByNodeId.put(report.nodeId(), expiryNanos);
     if (report.isCritical()) {
       criticalSpace.expiryNanosByNodeId.put(report.nodeId(), expiryNanos);
     }
@@ -64,9 +64,15 @@ final class SpaceQuorum {
       endangeredSinceNanos = nowNanos;
     }
     endangeredUntilNanos = expiryNanos;
-    IntPredicate isVoterAvailable =
-        voterId -> nowNanos - endangeredSinceNanos < ABSENCE_TIMEOUT_NANOS || isAvailable(voterId);
-    return lowSpace.endangersQuorum(nowNanos, isVoterAvailable)
+    boolean isLasting = nowNanos - endangeredSinceNanos >= ABSENCE_TIMEOUT_NANOS;
+    IntPredicate isVoterAvailable = voterId -> !isLasting || isAvailable(voterId);
+    // Only a report between two of this node shows that both disks were short at once.
+    long minExpiryNanos = previousExpiryNanos == null ? expiryNanos : previousExpiryNanos;
+    IntPredicate mayHaveSpace =
+        voterId ->
+            lowSpace.expiryNanosByNodeId.getOrDefault(Endpoints.getNodeId(voterId), Long.MIN_VALUE)
+                < minExpiryNanos;
+    return isLasting || !raft.getMembership().isQuorum(mayHaveSpace)
         ? new Request.ReportLowDiskSpace(
             report.nodeId(), criticalSpace.endangersQuorum(nowNanos, isVoterAvailable))
         : null;
