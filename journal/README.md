@@ -140,4 +140,5 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Review of the changed tests](review-of-changed-tests.md)
 - [Running the tests in parallel](test-parallelism.md)
 - [A CI that does not fail by chance](ci-schedule.md)
+- [Independent tests before 0.4.0](tests-before-0.4.0.md)
 - [Repetitions of the tests with real threads, sockets or processes](test-repetitions.md)
