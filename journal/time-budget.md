@@ -151,3 +151,8 @@ Both periods followed a transfer for speed to a stalling host, a [fault of the n
 | Real-time threads may only move the wait | The loops' wait fell from 0.16 to 0.05 cores, while the tunnel's rose from 0.6 to 2.3. Steal counts as waiting too, so this run cannot separate the two. A real network interface has no such threads |
 | A transfer to a cold node costs its own tail | The search for a leader is 27% of the slowest commits on busy hosts, and 4% on quiet ones |
 | One key commits once per whole transaction | 29 a second on quiet hosts, and 13 on busy ones, against 70 offered. The one design that shortened it [broke real-time order](contended-handover.md) as first built |
+
+## The third table
+
+Question for 115 machines: where is the time of the slowest 1% on the code with the correctness fixes of 0.4.0, also in the 20 s after each fault? And what do real-time threads and the choice of leaders by speed gain, each by itself?
+A patched build switches those two by the wall clock, and logs the stages of sampled transactions with their time and node. Nine servers rehearse the commands first; they have neither the slowest of 30 leaders nor its packets.
