@@ -53,6 +53,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [A damaged log tail looked like a torn write](damaged-log-tail.md)
 - [Damaged replicas](damaged-replicas.md)
 - [Repair in place](repair-in-place.md)
+- [The catch-up of a follower](catch-up.md)
 - [Pins and disk space](pins-and-disk-space.md)
 - [One disk budget](disk-budget.md)
 - [Holding 2 TB](two-terabytes.md)

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * member. Nothing here counts toward a quorum.
  */
 final class AppendStream {
+  /** Pacing never reduces a stream below this multiple of the rate of new entries. */
+  private static final int MIN_CATCH_UP_RATIO = 2;
+
   private record InFlightAppend(long lastIndex, long sizeBytes) {}
 
   /** The search among the other members for the entry at {@code firstIndex}. */
@@ -70,16 +73,20 @@ final class AppendStream {
    */
   private long readBytes;
 
-  /** The bytes of new entries that permit as many unpaced bytes of stored ones. */
-  private long creditBytes;
+  /** Whether the next append has needed the store since the last one from memory. */
+  private boolean isCatchingUp;
 
-  /** The {@link EntryBuffer#getAddedBytes} at the last paced read. */
+  /** The size of the appends from the last read of the store, which delays the next read. */
+  private long lastSentBytes;
+
+  /** The {@link EntryBuffer#getAddedBytes} at the start of that read. */
   private long lastAddedBytes;
 
-  private boolean wasReadDelayed;
+  /** Whether {@link #reservedReadNanos} is a result of the host's pacing that no read has used. */
+  private boolean isReadReserved;
 
-  private long nextPacedReadNanos;
-  private boolean isPaced;
+  private long reservedReadNanos;
+  private boolean isReadDelayed;
   private long lastProgressNanos;
 
   AppendStream(
@@ -127,7 +134,6 @@ final class AppendStream {
    * @param mayPace whether the other voters commit without this member
    */
   void sendAppends(boolean mayPace) {
-    isPaced = mayPace;
     if (search != null) {
       if (context.clockNanos < search.deadlineNanos) {
         return;
@@ -147,6 +153,8 @@ final class AppendStream {
       long previousIndex = nextIndex - 1;
       if (previousIndex >= entries.getBaseIndex()
           && !(hasEntriesToSend && nextIndex <= context.log.getLastUnloadedIndex())) {
+        isCatchingUp = false;
+        isReadReserved = false;
         sendAppend(
             entries.getTerm(previousIndex),
             hasEntriesToSend
@@ -154,7 +162,10 @@ final class AppendStream {
                 : List.of());
       } else if (!hasEntriesToSend && previousIndex == knownIndex) {
         sendAppend(knownTerm, List.of());
-      } else if (isPaced && context.clockNanos < nextPacedReadNanos) {
+      } else if (mayPace && !admitPacedRead()) {
+        // A stream that has to wait needs no larger read, so this reverts the doubling and halves.
+        readBytes /= isReadDelayed ? 1 : 4;
+        isReadDelayed = true;
         return;
       } else {
         readStore();
@@ -284,7 +295,6 @@ final class AppendStream {
     inFlightBytes = 0;
     readBytes = context.settings.maxAppendBytes();
     search = null;
-    wasReadDelayed = false;
     isProbing = true;
     probeIndex = previousIndex;
     isProbeOutstanding = false;
@@ -338,10 +348,15 @@ final class AppendStream {
     long freeWindowBytes = context.settings.getWindowBytes() - inFlightBytes;
     readBytes = Math.max(context.settings.maxAppendBytes(), Math.min(readBytes, freeWindowBytes));
     isReadingStore = true;
+    isCatchingUp = true;
+    isReadDelayed = false;
+    lastSentBytes = 0;
+    lastAddedBytes = entries.getAddedBytes();
     long firstIndex = knownIndex == nextIndex - 1 ? nextIndex : nextIndex - 1;
     context.store.readEntries(
         firstIndex,
-        Math.max(entries.getBaseIndex(), context.log.getLastUnloadedIndex()),
+        // Memory may evict further entries during the read, which would then need another one.
+        context.log.getDurableIndex(),
         (int) readBytes,
         stored -> {
           isReadingStore = false;
@@ -371,25 +386,35 @@ final class AppendStream {
       startOffset = endOffset;
       canSend = isWindowOpen() && context.host.canSendEntries(memberId);
     }
-    long delayNanos = isPaced ? paceCatchUp(inFlightBytes - previousInFlightBytes) : 0;
-    nextPacedReadNanos = context.clockNanos + delayNanos;
-    readBytes = startOffset == stored.size() && delayNanos == 0 ? 2 * readBytes : readBytes / 2;
+    lastSentBytes = inFlightBytes - previousInFlightBytes;
+    readBytes = startOffset == stored.size() ? 2 * readBytes : readBytes / 2;
   }
 
   /**
-   * Only the bytes beyond those of new entries are paced, so that the lag always decreases. Entries
-   * that arrive while the member is absent give almost no credit.
+   * Returns whether the next read may start: at the time that the host has reserved for it, or once
+   * the lag would otherwise shrink more slowly than {@link #MIN_CATCH_UP_RATIO} permits.
    */
-  private long paceCatchUp(long sentBytes) {
-    long newBytes = Math.max(0, entries.getAddedBytes() - lastAddedBytes);
-    lastAddedBytes = entries.getAddedBytes();
-    long windowBytes = context.settings.getWindowBytes();
-    creditBytes += wasReadDelayed ? newBytes : Math.clamp(windowBytes - creditBytes, 0, newBytes);
-    long excessBytes = Math.max(0, sentBytes - creditBytes);
-    creditBytes -= sentBytes - excessBytes;
-    long delayNanos = excessBytes > 0 ? context.host.paceCatchUp(memberId, excessBytes) : 0;
-    wasReadDelayed = delayNanos > 0;
-    return delayNanos;
+  private boolean admitPacedRead() {
+    if (!isCatchingUp) {
+      // The first read waits too, because a returning node is behind in all of its groups at once.
+      isCatchingUp = true;
+      readBytes = context.settings.maxAppendBytes();
+      lastSentBytes =
+          nextIndex > context.store.getBasePosition().index()
+              ? context.settings.maxAppendBytes()
+              : 0;
+      lastAddedBytes = entries.getAddedBytes();
+    }
+    if (!isReadReserved && lastSentBytes > 0) {
+      isReadReserved = true;
+      reservedReadNanos = context.clockNanos + context.host.paceCatchUp(memberId, lastSentBytes);
+    }
+    if (context.clockNanos >= reservedReadNanos) {
+      isReadReserved = false;
+      return true;
+    }
+    // The reservation remains, so that a stream never holds more than one.
+    return MIN_CATCH_UP_RATIO * (entries.getAddedBytes() - lastAddedBytes) >= lastSentBytes;
   }
 
   /** Returns the offset after the entries from {@code startOffset} that form one append. */

@@ -17,8 +17,8 @@ public interface RaftHost {
   boolean canSendEntries(int memberId);
 
   /**
-   * Accounts for stored entries that reduce the lag of {@code memberId}, whom no quorum needs, and
-   * returns the delay before the next ones.
+   * Reserves a read of about {@code sizeBytes} of stored entries for {@code memberId}, whom no
+   * quorum needs, and returns the delay before that read.
    */
   default long paceCatchUp(int memberId, long sizeBytes) {
     return 0;

@@ -24,6 +24,8 @@ final class SimulatedMember implements RaftHost {
   boolean isConnectionFull;
   boolean avoidsLeadership;
   boolean canRetainEntries = true;
+  long catchUpDelayNanos;
+  int catchUpReservationCount;
 
   /** Whether another process of the member has run at the same time as this one. */
   boolean hasOverlapped;
@@ -144,6 +146,12 @@ final class SimulatedMember implements RaftHost {
   @Override
   public boolean canSendEntries(int memberId) {
     return !isConnectionFull;
+  }
+
+  @Override
+  public long paceCatchUp(int memberId, long sizeBytes) {
+    catchUpReservationCount++;
+    return catchUpDelayNanos;
   }
 
   @Override

@@ -51,6 +51,7 @@ public final class InMemoryDirectory implements StorageDirectory {
   private int powerLossCount;
   private @Nullable Fault fault;
   private int operationCountUntilFault;
+  private long readBytes;
 
   public InMemoryDirectory(long seed) {
     random = new SplittableRandom(seed);
@@ -126,6 +127,11 @@ public final class InMemoryDirectory implements StorageDirectory {
 
   public void clearFault() {
     fault = null;
+  }
+
+  /** Returns the total size of all reads of its files. */
+  public long getReadBytes() {
+    return readBytes;
   }
 
   @Override
@@ -234,6 +240,7 @@ public final class InMemoryDirectory implements StorageDirectory {
         throw new StorageIoException("injected read error on " + describeFile(name));
       }
       inode.readBytes(Math.toIntExact(fileOffset), destination, offset, length);
+      readBytes += length;
     }
 
     @Override

@@ -210,6 +210,7 @@ final class LoopRuntime
     LoopHealth health = peerMonitor.getHealth();
     repairPacer.recordDelay(
         Math.max(health.getMeanStorageNanos(), health.getMeanLatenessNanos()), isOverloaded);
+    repairPacer.recordUtilization(health.getLoad().getUtilization());
 
     sampler.tick(nowNanos);
     restartCheck.tick(nowNanos);

@@ -62,7 +62,7 @@ public final class LoopLoad {
   }
 
   /** Returns the share of CPU time in the time that the host has left to the loop. */
-  double getUtilization() {
+  public double getUtilization() {
     return meanCpuShare / Math.max(meanCpuShare + meanIdleShare, Double.MIN_NORMAL);
   }
 

@@ -30,10 +30,10 @@ public final class RepairPacer {
       return reserveBytes(sizeBytes, 0, nowNanos);
     }
 
-    /** Also considers the delay of a receiver that cannot pace itself. */
-    long reserveBytes(long sizeBytes, long receiverDelayNanos, long nowNanos) {
-      double delayRatio = Math.max(localDelayNanos, receiverDelayNanos) / TOLERATED_DELAY_NANOS;
-      double slowdown = Math.clamp(delayRatio * delayRatio, 1, MAX_SLOWDOWN);
+    /** The rate falls at least with the square of {@code minRatio}, if that exceeds 1. */
+    private long reserveBytes(long sizeBytes, double minRatio, long nowNanos) {
+      double ratio = Math.max(localDelayNanos / TOLERATED_DELAY_NANOS, minRatio);
+      double slowdown = Math.clamp(ratio * ratio, 1, MAX_SLOWDOWN);
       endNanos =
           Math.max(endNanos, nowNanos - MAX_CREDIT_NANOS)
               + (long) (slowdown * sizeBytes * 1e9 / bytesPerSecond / streamCount);
@@ -45,6 +45,7 @@ public final class RepairPacer {
   private final Limit sendLimit;
   private final Limit receiveLimit;
   private long localDelayNanos;
+  private double utilization;
 
   /**
    * @param bytesPerSecond the rate of one stream
@@ -60,14 +61,24 @@ public final class RepairPacer {
     localDelayNanos = isOverloaded ? Long.MAX_VALUE : delayNanos;
   }
 
+  /** Sets the share of its time, from 0 to 1, in which the loop has recently been busy. */
+  public void recordUtilization(double newUtilization) {
+    utilization = newUtilization;
+  }
+
   /**
-   * Accounts for log entries that reduce a member's lag, and returns the delay of the next ones.
+   * Reserves a read of log entries for a lagging member, and returns the delay before it. A
+   * catch-up ends within seconds, before any delay is measured, so the loop's rate falls in advance
+   * with the square of its idle share. See journal/catch-up.md.
+   *
+   * @param receiverDelayNanos slows the stream too, because its receiver cannot pace itself
    */
   long paceCatchUp(Limit streamLimit, long sizeBytes, long receiverDelayNanos, long nowNanos) {
     long endNanos =
         Math.max(
-            streamLimit.reserveBytes(sizeBytes, receiverDelayNanos, nowNanos),
-            sendLimit.reserveBytes(sizeBytes, nowNanos));
+            streamLimit.reserveBytes(
+                sizeBytes, receiverDelayNanos / TOLERATED_DELAY_NANOS, nowNanos),
+            sendLimit.reserveBytes(sizeBytes, 1 / (1 - utilization), nowNanos));
     return Math.max(0, endNanos - nowNanos);
   }
 

@@ -37,6 +37,16 @@ class RepairPacerTest {
     assertThat(Math.round(delayNanos / 1e9)).isEqualTo(expectedSeconds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,2", "0.5,4", "0.6,6", "0.9,8", "1,8"})
+  void slowsACatchUpWithTheUtilization(double utilization, long expectedSeconds) {
+    pacer.recordUtilization(utilization);
+
+    long delayNanos = pacer.paceCatchUp(pacer.createStreamLimit(), 2 * BYTES_PER_SECOND, 0, 0);
+
+    assertThat(Math.round(delayNanos / 1e9)).isEqualTo(expectedSeconds);
+  }
+
   @Test
   void sharesTheRateOfALoopAmongItsStreams() {
     List<Long> delaySeconds =

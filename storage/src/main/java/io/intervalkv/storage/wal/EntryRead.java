@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One read of consecutive durable entries. It keeps their segments from being recycled. */
 final class EntryRead {
+  /**
+   * Records with at most this much between them share a system call, which costs about as much as
+   * copying these bytes. Longer gaps hold the entries of other groups, and are skipped.
+   */
+  private static final int MAX_GAP_BYTES = 1 << 10;
+
   private final SegmentChain chain;
   private final int groupId;
   private final GroupLog group;
@@ -16,7 +22,9 @@ final class EntryRead {
   private final Segment[] segments;
   private final long[] addresses;
   private final int[] recordSizes;
-  private final long[] segmentEndOffsets;
+
+  /** For each entry, the file offset at which its run of almost adjacent records ends. */
+  private final long[] runEndOffsets;
 
   /** Why {@link #loadEntries} has ended early. */
   private @Nullable CorruptStorageException error;
@@ -45,18 +53,21 @@ final class EntryRead {
     segments = new Segment[entryCount];
     addresses = new long[entryCount];
     recordSizes = new int[entryCount];
-    segmentEndOffsets = new long[entryCount];
+    runEndOffsets = new long[entryCount];
     Segment segment = null;
     long endAddress = 0;
     for (int offset = entryCount - 1; offset >= 0; offset--) {
       addresses[offset] = group.getAddress(firstIndex + offset);
       recordSizes[offset] = group.getRecordSize(firstIndex + offset);
+      long recordEndAddress = addresses[offset] + recordSizes[offset];
       if (segment == null || addresses[offset] < segment.startAddress) {
         segment = chain.findSegment(addresses[offset]);
-        endAddress = addresses[offset] + recordSizes[offset];
+        endAddress = recordEndAddress;
+      } else if (addresses[offset + 1] - recordEndAddress > MAX_GAP_BYTES) {
+        endAddress = recordEndAddress;
       }
       segments[offset] = segment;
-      segmentEndOffsets[offset] = segment.getFileOffset(endAddress);
+      runEndOffsets[offset] = segment.getFileOffset(endAddress);
     }
     // Segments are released in order, so the first one protects the others.
     segments[0].readerCount++;
@@ -68,8 +79,10 @@ final class EntryRead {
     SegmentReader reader = null;
     for (int offset = 0; offset < addresses.length; offset++) {
       Segment segment = segments[offset];
-      if (reader == null || segment.number != segments[offset - 1].number) {
-        reader = new SegmentReader(segment.file, segmentEndOffsets[offset]);
+      if (reader == null
+          || segment.number != segments[offset - 1].number
+          || runEndOffsets[offset] != reader.getEndOffset()) {
+        reader = new SegmentReader(segment.file, runEndOffsets[offset]);
       }
       try {
         long fileOffset = segment.getFileOffset(addresses[offset]);

@@ -404,6 +404,25 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void readsNoRecordsOfOtherGroups() {
+    InMemoryDirectory sharedDirectory = new InMemoryDirectory(2);
+    log = scheduler.openLog(sharedDirectory, new LogSettings(1 << 20, 1 << 20), Map.of());
+    for (int index = 1; index <= 20; index++) {
+      appendEntry(500);
+      appendEntry(500);
+      for (int groupId = 0; groupId < GROUP_ID; groupId++) {
+        log.getLogStore(groupId).appendEntry(createEntry(index, 1, 1000));
+      }
+      scheduler.runUntilIdle();
+    }
+    long startBytes = sharedDirectory.getReadBytes();
+
+    assertSameEntries(readEntries(1, 40, Integer.MAX_VALUE), appendedEntries);
+
+    assertThat(sharedDirectory.getReadBytes() - startBytes).isBetween(40L * 500, 40L * 520);
+  }
+
+  @Test
   void recoversRecycledSegmentsAndLargeEntriesFromLocalFiles(@TempDir Path path) {
     LocalDirectory localDirectory = LocalDirectory.openDirectory(path.resolve("logs/loop-0"));
     log = openLog(localDirectory, LogPosition.START);
