@@ -27,13 +27,12 @@ public final class RepairPacer {
 
     /** Accounts for {@code sizeBytes}, and returns the time at which the caller may continue. */
     long reserveBytes(long sizeBytes, long nowNanos) {
-      return reserveBytes(sizeBytes, 0, nowNanos);
+      return reserveBytes(sizeBytes, /* minSlowdown= */ 1, nowNanos);
     }
 
-    /** The rate falls at least with the square of {@code minRatio}, if that exceeds 1. */
-    private long reserveBytes(long sizeBytes, double minRatio, long nowNanos) {
-      double ratio = Math.max(localDelayNanos / TOLERATED_DELAY_NANOS, minRatio);
-      double slowdown = Math.clamp(ratio * ratio, 1, MAX_SLOWDOWN);
+    private long reserveBytes(long sizeBytes, double minSlowdown, long nowNanos) {
+      double slowdown =
+          Math.clamp(Math.max(computeSlowdown(localDelayNanos), minSlowdown), 1, MAX_SLOWDOWN);
       endNanos =
           Math.max(endNanos, nowNanos - MAX_CREDIT_NANOS)
               + (long) (slowdown * sizeBytes * 1e9 / bytesPerSecond / streamCount);
@@ -45,7 +44,7 @@ public final class RepairPacer {
   private final Limit sendLimit;
   private final Limit receiveLimit;
   private long localDelayNanos;
-  private double utilization;
+  private double idleShare = 1;
 
   /**
    * @param bytesPerSecond the rate of one stream
@@ -62,24 +61,28 @@ public final class RepairPacer {
   }
 
   /** Sets the share of its time, from 0 to 1, in which the loop has recently been busy. */
-  public void recordUtilization(double newUtilization) {
-    utilization = newUtilization;
+  public void recordUtilization(double utilization) {
+    idleShare = 1 - utilization;
   }
 
   /**
    * Reserves a read of log entries for a lagging member, and returns the delay before it. A
    * catch-up ends within seconds, before any delay is measured, so the loop's rate falls in advance
-   * with the square of its idle share. See journal/catch-up.md.
+   * with the cube of its idle share. See journal/catch-up.md.
    *
    * @param receiverDelayNanos slows the stream too, because its receiver cannot pace itself
    */
   long paceCatchUp(Limit streamLimit, long sizeBytes, long receiverDelayNanos, long nowNanos) {
     long endNanos =
         Math.max(
-            streamLimit.reserveBytes(
-                sizeBytes, receiverDelayNanos / TOLERATED_DELAY_NANOS, nowNanos),
-            sendLimit.reserveBytes(sizeBytes, 1 / (1 - utilization), nowNanos));
+            streamLimit.reserveBytes(sizeBytes, computeSlowdown(receiverDelayNanos), nowNanos),
+            sendLimit.reserveBytes(sizeBytes, 1 / (idleShare * idleShare * idleShare), nowNanos));
     return Math.max(0, endNanos - nowNanos);
+  }
+
+  private static double computeSlowdown(long delayNanos) {
+    double ratio = Math.max(0, delayNanos) / TOLERATED_DELAY_NANOS;
+    return ratio * ratio;
   }
 
   Limit createStreamLimit() {

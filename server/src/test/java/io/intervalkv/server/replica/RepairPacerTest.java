@@ -38,7 +38,7 @@ class RepairPacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,2", "0.5,4", "0.6,6", "0.9,8", "1,8"})
+  @CsvSource({"0,2", "0.3,3", "0.4,5", "0.5,8", "1,8"})
   void slowsACatchUpWithTheUtilization(double utilization, long expectedSeconds) {
     pacer.recordUtilization(utilization);
 

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** One read of consecutive durable entries. It keeps their segments from being recycled. */
 final class EntryRead {
   /**
-   * Records with at most this much between them share a system call, which costs about as much as
-   * copying these bytes. Longer gaps hold the entries of other groups, and are skipped.
+   * Records with at most this much between them share a system call, which costs more than copying
+   * these bytes. Longer gaps hold the entries of other groups, and are skipped.
    */
   private static final int MAX_GAP_BYTES = 1 << 10;
 
