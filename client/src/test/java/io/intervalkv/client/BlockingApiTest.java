@@ -353,6 +353,20 @@ class BlockingApiTest {
     }
   }
 
+  /** The test's thread stands for a virtual thread that shares the handle and has no carrier. */
+  @Test
+  void commitsWhileAnotherThreadHoldsTheMonitorOfItsHandle() {
+    try (Database database = Database.connect(address.toString())) {
+      CancellationHandle handle = new CancellationHandle();
+      TransactionOptions options = TransactionOptions.DEFAULT.withCancellationHandle(handle);
+      synchronized (handle) {
+        assertThat(database.runTransactionAsync(options, BlockingApiTest::writeKey).join())
+            .isTrue();
+        assertThat(database.beginTransaction().get(KEY)).isEmpty();
+      }
+    }
+  }
+
   @Test
   void endsTheReadOfABlockingBodyWhenItsHandleIsCancelled() {
     isReadIgnored = true;

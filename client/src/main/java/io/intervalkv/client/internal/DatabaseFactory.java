@@ -21,6 +21,8 @@ import io.intervalkv.transport.netty.NettyEventLoop;
 import io.intervalkv.transport.routing.ShardRouter;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +32,14 @@ import org.slf4j.LoggerFactory;
 /** Creates sessions. Only this class and {@link LoopWatchdog} know about threads and sockets. */
 public final class DatabaseFactory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseFactory.class);
+
+  /**
+   * The application's virtual threads hold and wait for the lock of its logger, so no loop may take
+   * that. Unlike other pools, this one has no lock in its queue. Its daemon thread ends when idle.
+   */
+  private static final Executor LOG_EXECUTOR =
+      new ForkJoinPool(
+          1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, /* asyncMode= */ true);
 
   private DatabaseFactory() {}
 
@@ -73,7 +83,8 @@ public final class DatabaseFactory {
             loop::isLoopThread,
             DatabaseFactory::startTimer,
             openCalls,
-            loop.getSessionLoop()::runInBackground));
+            loop.getSessionLoop()::runInBackground),
+        LOG_EXECUTOR);
   }
 
   public static CompletableFuture<Database> connectOnLoop(
@@ -98,7 +109,8 @@ public final class DatabaseFactory {
             connector.getRole(),
             createCounterSource(connector),
             () -> {},
-            runtime);
+            runtime,
+            /* logExecutor= */ Runnable::run);
     ErrorReportingLoop reportingLoop =
         new ErrorReportingLoop(loop, connector, error -> closeAfterError(database, error));
     openSession(

@@ -90,7 +90,8 @@ class BlockingTimeoutTest {
                 () -> Thread.currentThread().equals(loopThread),
                 delayNanos -> new CompletableFuture<>(),
                 new OpenCalls(),
-                Runnable::run));
+                Runnable::run),
+            /* logExecutor= */ Runnable::run);
     CompletableFuture<ShardRouter> router = new CompletableFuture<>();
     ShardRouter.connect(
         cluster.loop,

@@ -11,9 +11,11 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -61,6 +63,12 @@ public final class SlowLog {
     for (Phase phase : Phase.values()) {
       lineBuckets.put(phase, new TokenBucket(Duration.ofSeconds(1), BURST_LINE_COUNT));
     }
+  }
+
+  /** Creates a log whose lines reach the logger in tasks of {@code executor}. */
+  public static SlowLog createDeferredLog(EventLoop loop, Duration threshold, Executor executor) {
+    Logger logger = LoggerFactory.getLogger(SlowLog.class);
+    return new SlowLog(loop, threshold, line -> executor.execute(() -> logger.info(line)));
   }
 
   public boolean isSlow(long durationNanos) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,12 @@ final class LoopThreads {
     /** When the background thread first saw it wait for a carrier in its present poll. */
     long stallStartNanos = NO_DEADLINE;
 
+    /** The position of a caller in the order of arrival. Written under the lock. */
+    long sequenceNumber;
+
+    /** Whether a thread has begun to wake the selector of its last poll. */
+    final AtomicBoolean isSelectorWoken = new AtomicBoolean();
+
     Waiter(Thread thread) {
       this.thread = thread;
       this.isVirtual = VirtualThreads.isVirtual(thread);
@@ -105,7 +112,11 @@ final class LoopThreads {
   /** Guards the fields below. It is never held during an iteration, a wait or a wake-up. */
   private final SpinLock lock = new SpinLock();
 
-  private final IntrusiveList<Waiter> callers = new IntrusiveList<>();
+  // The callers that may poll, oldest first. One whose call has ended may have left its list.
+  private final IntrusiveList<Waiter> platformCallers = new IntrusiveList<>();
+  private final IntrusiveList<Waiter> virtualCallers = new IntrusiveList<>();
+  private long lastSequenceNumber;
+
   private volatile @Nullable Thread runner;
   private volatile @Nullable Waiter poller;
 
@@ -203,7 +214,8 @@ final class LoopThreads {
   private void addCaller(Waiter caller) {
     lock.lock();
     try {
-      callers.addLast(caller);
+      (caller.isVirtual ? virtualCallers : platformCallers).addLast(caller);
+      caller.sequenceNumber = ++lastSequenceNumber;
       wasCallerVirtual = caller.isVirtual;
       callerPeriodEndNanos = NO_DEADLINE;
     } finally {
@@ -218,7 +230,7 @@ final class LoopThreads {
     try {
       caller.removeFromList();
       callerPeriodEndNanos = nowNanos + CALLER_PERIOD_NANOS;
-      if (!callers.isEmpty()) {
+      if (!platformCallers.isEmpty() || !virtualCallers.isEmpty()) {
         overlapPeriodEndNanos = callerPeriodEndNanos;
       }
       successor = findSuccessor(nowNanos);
@@ -301,6 +313,7 @@ final class LoopThreads {
     waiter.timeoutMillis = timeoutMillis;
     waiter.selector = channels.getSelector();
     waiter.stallStartNanos = NO_DEADLINE;
+    waiter.isSelectorWoken.set(false);
     poller = waiter;
   }
 
@@ -336,10 +349,22 @@ final class LoopThreads {
   /** Returns the oldest caller that can poll, because it probably gets the next reply. */
   private @Nullable Waiter findPollingCaller(long nowNanos) {
     boolean isVirtualAllowed = CAN_VIRTUAL_THREAD_POLL && nowNanos < virtualStallNanos;
+    Waiter platformCaller = findWaitingCaller(platformCallers);
+    Waiter virtualCaller = isVirtualAllowed ? findWaitingCaller(virtualCallers) : null;
+    return virtualCaller != null
+            && (platformCaller == null
+                || virtualCaller.sequenceNumber < platformCaller.sequenceNumber)
+        ? virtualCaller
+        : platformCaller;
+  }
+
+  /** Removes the finished callers that it passes, because thousands may wait for a carrier. */
+  private static @Nullable Waiter findWaitingCaller(IntrusiveList<Waiter> callers) {
     for (Waiter caller : callers) {
-      if (!caller.isDone && (!caller.isVirtual || isVirtualAllowed)) {
+      if (!caller.isDone) {
         return caller;
       }
+      caller.removeFromList();
     }
     return null;
   }
@@ -374,9 +399,24 @@ final class LoopThreads {
       return;
     }
     if (poller == waiter && waiter.timeoutMillis > 0) {
-      Objects.requireNonNull(waiter.selector).wakeup();
+      wakeSelector(waiter);
     } else {
       LockSupport.unpark(waiter.thread);
+    }
+  }
+
+  /**
+   * Wakes each poll once. {@link Selector#wakeup} takes a monitor that the poller needs too, so
+   * virtual threads must not form a queue for it.
+   */
+  private static void wakeSelector(Waiter waiter) {
+    if (waiter.isSelectorWoken.compareAndSet(false, true)) {
+      try {
+        Objects.requireNonNull(waiter.selector).wakeup();
+      } catch (StackOverflowError error) {
+        waiter.isSelectorWoken.set(false);
+        throw error;
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Connector;
 import io.intervalkv.transport.Handshake;
 import io.intervalkv.transport.tls.TlsDirectory;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
@@ -60,6 +61,10 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
   final WriteScheduler writeScheduler;
   final BufferPool bufferPool = new BufferPool(this);
   final @Nullable TlsHandshaker tlsHandshaker;
+
+  /** Allocates the buffers of the sockets that this loop opens for sessions. */
+  final ByteBufAllocator clientAllocator;
+
   private final AbstractIoLoop ioLoop;
   private final ThreadCpuClock cpuClock = new ThreadCpuClock();
   private IntSupplier pendingRequestCount = () -> 0;
@@ -117,6 +122,8 @@ public final class NettyEventLoop implements EventLoop, Connector, AutoCloseable
       Function<NettyEventLoop, AbstractIoLoop> ioLoopFactory) {
     this.fatalErrorHandler = fatalErrorHandler;
     this.ioLoop = ioLoopFactory.apply(this);
+    this.clientAllocator =
+        ioLoop instanceof SessionIoLoop ? new SessionAllocator() : Sockets.CLIENT_ALLOCATOR;
     this.tlsHandshaker =
         tls == null ? null : new TlsHandshaker(threadName + "-tls", tls, usesEpoll());
     this.group = group;

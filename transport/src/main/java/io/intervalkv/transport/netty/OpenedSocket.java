@@ -130,7 +130,7 @@ final class OpenedSocket extends MultiplexedSocket {
       return;
     }
     if (handshake.isFromSession()) {
-      opened.config().setAllocator(Sockets.CLIENT_ALLOCATOR);
+      opened.config().setAllocator(loop.clientAllocator);
     }
     if (loop.tlsHandshaker != null) {
       loop.tlsHandshaker.connectChannel(

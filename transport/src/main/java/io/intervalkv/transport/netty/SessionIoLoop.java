@@ -1,12 +1,10 @@
 package io.intervalkv.transport.netty;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.nio.NioIoHandle;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -44,12 +42,6 @@ public final class SessionIoLoop extends AbstractIoLoop {
   private final Thread backgroundThread;
   private final LoopThreads threads;
   private volatile boolean isBusy;
-
-  /**
-   * Keeps a busy session's chunk of the buffer pool in use. Netty frees an empty chunk that was a
-   * quarter full, so each large write would map and clear a new one.
-   */
-  private @Nullable ByteBuf chunkAnchor;
 
   SessionIoLoop(NettyEventLoop loop, String threadName) {
     this.loop = loop;
@@ -128,7 +120,6 @@ public final class SessionIoLoop extends AbstractIoLoop {
     } catch (Exception exception) {
       loop.reportFatalError(exception);
     } finally {
-      ReferenceCountUtil.release(chunkAnchor);
       completeTermination();
       // Last, because it waits for a virtual poller, which may have no carrier.
       ChannelSelector.closeSelector(selector.getSelector());
@@ -200,9 +191,6 @@ public final class SessionIoLoop extends AbstractIoLoop {
       loop.finishIteration(/* mayPace= */ isBackground);
       long pauseNanos = loop.getPauseEndNanos() - loop.getMonotonicNanos();
       isBusy = loop.getPendingRequestCount() >= MIN_BUSY_REQUEST_COUNT;
-      if (isBusy && isBackground && chunkAnchor == null) {
-        chunkAnchor = Sockets.CLIENT_ALLOCATOR.directBuffer(1);
-      }
       // The thread stays the runner, so that neither replies nor new calls wake anybody.
       while (pauseNanos > 0 && !isShutdown() && !Thread.interrupted()) {
         LockSupport.parkNanos(pauseNanos);

@@ -375,7 +375,7 @@ final class SocketOutput {
       spare = null;
     }
     if (pending == null) {
-      ByteBufAllocator allocator = channel == null ? Sockets.CLIENT_ALLOCATOR : channel.alloc();
+      ByteBufAllocator allocator = channel == null ? owner.clientAllocator : channel.alloc();
       pending = allocator.directBuffer(bodyBytes + 2048);
     }
     return pending;

@@ -34,8 +34,8 @@ public final class Sockets {
       Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
 
   /**
-   * Has no cache for each thread. Each session has threads of its own, in which Netty's default
-   * allocator keeps megabytes while the session is idle.
+   * For loops that only platform threads run. Has no cache for each thread, in which Netty's
+   * default allocator keeps megabytes while the loop is idle.
    */
   static final ByteBufAllocator CLIENT_ALLOCATOR =
       new PooledByteBufAllocator(

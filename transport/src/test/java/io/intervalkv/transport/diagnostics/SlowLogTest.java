@@ -37,6 +37,17 @@ class SlowLogTest {
   }
 
   @Test
+  void leavesTheLoggerOfADeferredLogToItsExecutor() {
+    List<Runnable> tasks = new ArrayList<>();
+
+    SlowLog.createDeferredLog(loop, SlowLog.DEFAULT_THRESHOLD, tasks::add)
+        .addEntry(
+            1, new SlowLog.Entry("read", 0, Phase.STORAGE, 0, 7, null, TransactionTag.NONE, null));
+
+    assertThat(tasks).hasSize(1);
+  }
+
+  @Test
   void keepsRandomKeysAndTagsInsideTheirQuotes() {
     Random random = new Random(1);
     for (int index = 0; index < 1000; index++) {

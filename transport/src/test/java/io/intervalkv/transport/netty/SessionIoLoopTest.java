@@ -8,9 +8,13 @@ import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
+import io.netty.buffer.PoolArenaMetric;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.BindException;
 import java.nio.channels.Selector;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -173,6 +177,35 @@ class SessionIoLoopTest {
 
     while (openCount.get() <= 3) {
       servesAPlatformThreadWhileVirtualCallersHaveNoCarrier(1);
+    }
+  }
+
+  /** The test's thread stands for a virtual thread that holds the locks and has no carrier. */
+  @Test
+  void writesALargeFrameWhileTheSharedAllocatorIsLocked() throws ReflectiveOperationException {
+    List<PoolArenaMetric> arenas =
+        ((PooledByteBufAllocator) Sockets.CLIENT_ALLOCATOR).metric().directArenas();
+    CompletableFuture<Thread> echo = new CompletableFuture<>();
+    invokeArenaMethod(arenas, "lock");
+    try {
+      loop.execute(
+          () -> {
+            pendingEchoes.add(echo);
+            connection.send(writer -> writer.writeBytes(new byte[100_000]));
+          });
+
+      assertThat(echo).succeedsWithin(Duration.ofSeconds(60));
+    } finally {
+      invokeArenaMethod(arenas, "unlock");
+    }
+  }
+
+  private static void invokeArenaMethod(List<PoolArenaMetric> arenas, String methodName)
+      throws ReflectiveOperationException {
+    Method method = Class.forName("io.netty.buffer.PoolArena").getDeclaredMethod(methodName);
+    method.setAccessible(true);
+    for (PoolArenaMetric arena : arenas) {
+      method.invoke(arena);
     }
   }
 

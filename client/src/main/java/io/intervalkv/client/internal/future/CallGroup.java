@@ -1,22 +1,24 @@
 package io.intervalkv.client.internal.future;
 
 import io.intervalkv.client.TransactionOptions;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The state of a {@link io.intervalkv.client.CancellationHandle}. It references a call only until
- * its end, so a handle can be shared for the life of a process. Thread-safe.
+ * its end, so a handle can be shared for the life of a process. Lock-free, because loops share it
+ * with virtual threads.
  */
-@SuppressWarnings("UndefinedEquals") // A CompletableFuture is compared by identity, as intended.
 public abstract class CallGroup {
-  private final Map<CompletableFuture<?>, CommitGate> gatesByResult = new LinkedHashMap<>();
-  private boolean isCancelled;
+  private final Map<Long, CommitGate> gatesBySequenceNumber = new ConcurrentSkipListMap<>();
+  private final AtomicLong nextSequenceNumber = new AtomicLong();
+  private volatile boolean isCancelled;
 
-  /** Whether a commit is possible that {@link #gatesByResult} does not show. */
-  private boolean mayHaveCommit;
+  /** Whether a commit is possible that {@link #gatesBySequenceNumber} does not show. */
+  private volatile boolean mayHaveCommit;
 
   protected CallGroup() {}
 
@@ -31,40 +33,34 @@ public abstract class CallGroup {
     if (group == null) {
       return;
     }
-    if (!group.tryAddGate(result, gate, options.idempotencyKey() != null)) {
+    if (options.idempotencyKey() != null) {
+      group.mayHaveCommit = true; // An earlier call of the same request may commit.
+    }
+    long sequenceNumber = group.nextSequenceNumber.getAndIncrement();
+    group.gatesBySequenceNumber.put(sequenceNumber, gate);
+    // A cancellation that has missed the gate has set isCancelled before.
+    if (group.isCancelled) {
       gate.refuseAttempts();
+      group.removeGate(sequenceNumber, gate);
       gate.runCancellationHandler();
-      return;
+    } else {
+      result.whenComplete((value, error) -> group.removeGate(sequenceNumber, gate));
     }
-    result.whenComplete((value, error) -> group.removeGate(result, gate));
   }
 
-  /**
-   * @param isIdempotent whether an earlier call of the same request may commit
-   */
-  private synchronized boolean tryAddGate(
-      CompletableFuture<?> result, CommitGate gate, boolean isIdempotent) {
-    mayHaveCommit |= isIdempotent;
-    if (!isCancelled) {
-      gatesByResult.put(result, gate);
+  private void removeGate(long sequenceNumber, CommitGate gate) {
+    if (gate.getCommittingId() != null) {
+      mayHaveCommit = true;
     }
-    return !isCancelled;
-  }
-
-  private synchronized void removeGate(CompletableFuture<?> result, CommitGate gate) {
-    gatesByResult.remove(result);
-    mayHaveCommit |= gate.getCommittingId() != null;
+    gatesBySequenceNumber.remove(sequenceNumber);
   }
 
   /** Returns true if no call of the group has committed, and none ever will. */
   protected final boolean cancelCalls() {
-    List<CommitGate> gates;
-    boolean isRolledBack;
-    synchronized (this) {
-      isCancelled = true;
-      isRolledBack = !mayHaveCommit;
-      gates = List.copyOf(gatesByResult.values());
-    }
+    isCancelled = true;
+    List<CommitGate> gates = List.copyOf(gatesBySequenceNumber.values());
+    // Read after the copy: a gate that the copy has missed has set it before its removal.
+    boolean isRolledBack = !mayHaveCommit;
     for (CommitGate gate : gates) {
       isRolledBack &= gate.refuseAttempts() == null;
     }
@@ -73,7 +69,7 @@ public abstract class CallGroup {
   }
 
   /** Returns whether {@code cancel} was called. */
-  public final synchronized boolean isCancelled() {
+  public final boolean isCancelled() {
     return isCancelled;
   }
 }

@@ -2,14 +2,12 @@ package io.intervalkv.client.internal.future;
 
 import io.intervalkv.client.internal.future.OpenCalls.Call;
 import io.intervalkv.transport.netty.SessionIoLoop;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +17,8 @@ import org.slf4j.LoggerFactory;
  * calls that were made on the loop, then interrupts the loop's thread, and then fails every call
  * until the loop runs again. One thread samples the loops of all sessions.
  *
- * <p>Durations are sums of sample intervals, so a pause of the process does not count.
+ * <p>Durations are sums of the intervals of those samples that find the loop in application code.
+ * So neither a pause of the process nor a delay in the client's own code counts.
  */
 public final class LoopWatchdog {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoopWatchdog.class);
@@ -36,12 +35,6 @@ public final class LoopWatchdog {
 
   /** How long the loop gets to resume before more calls fail. */
   private static final long RESUME_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-  private static final Pattern JDK_CLASS_NAME = Pattern.compile("(java|jdk|sun)\\..*");
-  private static final Pattern LIBRARY_CLASS_NAME =
-      Pattern.compile(
-          "io\\.(netty|intervalkv\\.(protocol|transport|client\\.internal))\\..*"
-              + "|io\\.intervalkv\\.client\\.(Database|Transaction|ReadView|PinnedSnapshot)");
 
   /** The sampling thread runs while this is not empty. Changes hold its lock. */
   private static final Set<LoopWatchdog> WATCHDOGS = ConcurrentHashMap.newKeySet();
@@ -96,10 +89,7 @@ public final class LoopWatchdog {
     }
     boolean isWaiting = loopThread.getState() != Thread.State.RUNNABLE;
     if (isProbePending) {
-      blockedMillis += isWaiting ? SAMPLE_INTERVAL_MILLIS : RUNNABLE_SAMPLE_MILLIS;
-      if (blockedMillis >= LOOP_CALL_FAILURE_MILLIS) {
-        handleBlockedLoop(loopThread);
-      }
+      sampleStack(loopThread);
     } else if (isWaiting || ++sampleCount % SAMPLES_PER_PROBE == 0) {
       if (!calls.listCalls().isEmpty()) {
         loop.execute(this::finishProbe);
@@ -117,11 +107,31 @@ public final class LoopWatchdog {
     failure = null;
   }
 
-  private void handleBlockedLoop(Thread loopThread) {
-    IllegalStateException error = createFailure(loopThread.getStackTrace(), isParked(loopThread));
-    if (error == null) {
+  private void sampleStack(Thread loopThread) {
+    Thread.State state = loopThread.getState();
+    StackTraceElement[] stackTrace = loopThread.getStackTrace();
+    boolean isParked = state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
+    StackTraceElement frame = LoopStack.findBlockingFrame(stackTrace, isParked);
+    // The state may belong to another stack, and the stack to another session's loop.
+    if (frame == null
+        || loopThread.getState() != state
+        || !loopThread.equals(loop.getRunningThread())) {
       return;
     }
+    blockedMillis +=
+        state == Thread.State.RUNNABLE ? RUNNABLE_SAMPLE_MILLIS : SAMPLE_INTERVAL_MILLIS;
+    if (blockedMillis >= LOOP_CALL_FAILURE_MILLIS) {
+      IllegalStateException error =
+          new IllegalStateException(
+              "an asynchronous body or a callback blocks the client's event loop at "
+                  + frame
+                  + ", so a wait for a future of the session would deadlock; use thenCompose");
+      error.setStackTrace(stackTrace);
+      handleBlockedLoop(loopThread, error);
+    }
+  }
+
+  private void handleBlockedLoop(Thread loopThread, IllegalStateException error) {
     if (failure == null) {
       // The loop may be blocked on the log's lock.
       startThread("intervalkv-watchdog-log", () -> LOGGER.error("A session is blocked", error));
@@ -152,39 +162,6 @@ public final class LoopWatchdog {
         LockSupport.parkNanos(RESUME_NANOS);
       }
     }
-  }
-
-  private static boolean isParked(Thread loopThread) {
-    Thread.State state = loopThread.getState();
-    return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
-  }
-
-  /**
-   * Returns null if the loop is running the client's own code. That never parks it for long, so a
-   * parked loop is in a blocking call of another session, or in a method reference without a frame.
-   */
-  private static @Nullable IllegalStateException createFailure(
-      StackTraceElement[] stackTrace, boolean isParked) {
-    List<StackTraceElement> frames =
-        Arrays.stream(stackTrace)
-            .filter(frame -> !JDK_CLASS_NAME.matcher(frame.getClassName()).matches())
-            .toList();
-    if (frames.isEmpty() || (!isParked && isLibraryFrame(frames.get(0)))) {
-      return null;
-    }
-    StackTraceElement caller =
-        frames.stream().filter(frame -> !isLibraryFrame(frame)).findFirst().orElse(frames.get(0));
-    IllegalStateException error =
-        new IllegalStateException(
-            "an asynchronous body or a callback blocks the client's event loop at "
-                + caller
-                + ", so a wait for a future of the session would deadlock; use thenCompose");
-    error.setStackTrace(stackTrace);
-    return error;
-  }
-
-  private static boolean isLibraryFrame(StackTraceElement frame) {
-    return LIBRARY_CLASS_NAME.matcher(frame.getClassName()).matches();
   }
 
   private static void startThread(String name, Runnable task) {

@@ -4,6 +4,7 @@ import io.intervalkv.client.NetworkCounters;
 import io.intervalkv.client.internal.future.FutureRuntime;
 import io.intervalkv.protocol.cluster.AccessRole;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     io.intervalkv.transport.netty.SessionIoLoop#tryStartVirtualThread}
  * @param role see {@link io.intervalkv.transport.Connector#getRole}
  * @param releaseLoop runs when the session closes
+ * @param logExecutor writes the lines of the slow-transaction log
  */
 public record LoopAccess(
     @Nullable BlockingRunner blockingRunner,
@@ -24,7 +26,8 @@ public record LoopAccess(
     AccessRole role,
     Supplier<NetworkCounters> counterSource,
     Runnable releaseLoop,
-    FutureRuntime futureRuntime) {
+    FutureRuntime futureRuntime,
+    Executor logExecutor) {
   /** See {@link io.intervalkv.transport.netty.SessionIoLoop#runUntilComplete}. */
   public interface BlockingRunner {
     CompletableFuture<?> runUntilComplete(Supplier<CompletableFuture<?>> submission);

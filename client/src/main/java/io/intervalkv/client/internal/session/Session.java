@@ -43,7 +43,7 @@ public final class Session extends SessionLoop {
       long maxHeapBytes) {
     super(loop, access, router, maxHeapBytes);
     this.options = options;
-    this.slowLog = new SlowLog(loop, options.slowThreshold());
+    this.slowLog = SlowLog.createDeferredLog(loop, options.slowThreshold(), access.logExecutor());
     this.publishedMap = router.getClusterMap();
     router.setMapListener(map -> publishedMap = map);
     this.clusterId = publishedMap.getClusterId();
