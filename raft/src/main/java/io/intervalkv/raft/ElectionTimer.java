@@ -19,7 +19,9 @@ final class ElectionTimer {
   private long startNanos;
   private int leaderId;
   private int leaderlessTermCount;
-  private boolean isRankIgnored;
+
+  /** Whether {@link #leaderId} is the target of this member's transfer, and has yet to win. */
+  private boolean isAwaitingSuccessor;
 
   /** The share of the timeout that applies while no leader is known. */
   private double timeoutFactor;
@@ -34,7 +36,7 @@ final class ElectionTimer {
     this.leaderId = leaderId;
     startNanos = context.clockNanos;
     leaderlessTermCount = 0;
-    isRankIgnored = false;
+    isAwaitingSuccessor = false;
   }
 
   /**
@@ -43,7 +45,11 @@ final class ElectionTimer {
    */
   void recordSuccessor(int successorId) {
     recordLeaderContact(successorId);
-    isRankIgnored = true;
+    isAwaitingSuccessor = true;
+  }
+
+  boolean isAwaitingSuccessor(int memberId) {
+    return isAwaitingSuccessor && leaderId == memberId;
   }
 
   /** Lengthens the timeout, so that an election also completes on disks that are slower than it. */
@@ -88,6 +94,11 @@ final class ElectionTimer {
         && context.clockNanos - startNanos < context.host.getElectionTimeoutNanos(leaderId);
   }
 
+  /** Returns whether only this member's rank delays its campaign against a known leader. */
+  boolean hasLeaderFailed() {
+    return context.host.isSuspected(leaderId) || !hasLeaderContact();
+  }
+
   boolean isExpired() {
     long elapsedNanos = context.clockNanos - startNanos;
     if (leaderId == 0) {
@@ -113,10 +124,12 @@ final class ElectionTimer {
             Math.max(1, voters.size()));
     int followerCount = Math.max(1, voters.size() - 1);
     int rank =
-        isRankIgnored
+        isAwaitingSuccessor
             ? 0
             : Math.floorMod(distance + context.host.getSuccessionOffset(), followerCount);
-    return context.host.avoidsLeadership() ? followerCount + rank : rank;
+    return context.host.avoidsLeadership() || context.applyLag.isLagging()
+        ? followerCount + rank
+        : rank;
   }
 
   /** Returns the largest timeout within the nearest quorum; 0 for a single voter. */

@@ -146,7 +146,8 @@ final class Follower {
             getMatchIndex(),
             context.isStateMachineUsable(),
             context.host.canRetainEntries(),
-            context.termState.isVoteFloorRaised()));
+            context.termState.isVoteFloorRaised(),
+            context.applyLag.isLagging()));
   }
 
   /** Gives no answer about an unverified entry, since the leader takes a refusal as final. */

@@ -12,6 +12,7 @@ final class FollowerProgress {
   boolean isVoter;
 
   boolean isVoteFloorRaised;
+  boolean isApplyLagging;
 
   private final ReplicaContext context;
 
@@ -105,6 +106,7 @@ final class FollowerProgress {
     isStateComplete = response.isStateComplete();
     canRetainEntries = response.canRetainEntries();
     isVoteFloorRaised = response.isVoteFloorRaised();
+    isApplyLagging = response.isApplyLagging();
   }
 
   /** Returns the index through which the member has reported a log beside a complete state. */

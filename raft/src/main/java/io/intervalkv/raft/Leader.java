@@ -334,6 +334,7 @@ final class Leader {
       follower.recordState(response);
       if (response.isStateComplete()
           && (!context.isStateMachineUsable()
+              || (!isReady && context.applyLag.isLagging() && !response.isApplyLagging())
               || (completeness.needsEntriesWithoutFetch() && !hasAppendQuorum()))) {
         offerLeadership(follower);
       }
@@ -349,7 +350,8 @@ final class Leader {
   /**
    * Lets one voter per heartbeat campaign, once it holds the whole log. A leader without a usable
    * state machine cannot wait for a commit, since its quorum may need a snapshot. Nor can one whose
-   * quorum needs entries that it cannot fetch.
+   * quorum needs entries that it cannot fetch. One that has won with a backlog of committed entries
+   * would serve later than that voter.
    */
   private void offerLeadership(FollowerProgress follower) {
     if (!isTimeoutNowSent
@@ -539,10 +541,13 @@ final class Leader {
     return membership.isQuorum(holderCount, hasSwappedHolder);
   }
 
-  /** Requires a short catch-up, because proposals are refused until it ends. */
+  /**
+   * Requires a short catch-up, because the shard serves nothing until the target has applied it.
+   */
   private boolean isEligibleSuccessor(FollowerProgress follower) {
     FollowerStatus status = follower.getStatus();
     return follower.isInActiveQuorum()
+        && !follower.isApplyLagging
         && !status.isRecovering()
         && !status.isSnapshotPending()
         && status.matchIndex() >= Math.max(termStartIndex, log.getEntries().getBaseIndex())

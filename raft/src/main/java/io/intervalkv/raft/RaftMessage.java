@@ -105,6 +105,8 @@ public sealed interface RaftMessage {
    * @param isStateComplete the sender's {@link RaftReplica#isStateMachineUsable}
    * @param canRetainEntries the sender's {@link RaftHost#canRetainEntries}
    * @param isVoteFloorRaised whether the sender's durable vote floor is {@code term}
+   * @param isApplyLagging whether the sender would serve late as a leader, because it has a backlog
+   *     of committed entries
    */
   record HeartbeatResponse(
       long term,
@@ -112,7 +114,8 @@ public sealed interface RaftMessage {
       long matchIndex,
       boolean isStateComplete,
       boolean canRetainEntries,
-      boolean isVoteFloorRaised)
+      boolean isVoteFloorRaised,
+      boolean isApplyLagging)
       implements RaftMessage {}
 
   /**

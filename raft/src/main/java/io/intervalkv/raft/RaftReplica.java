@@ -170,6 +170,14 @@ public final class RaftReplica {
     return leader != null && leader.canStartTransfer(targetId);
   }
 
+  /**
+   * Returns whether this replica has voted for {@code memberId} in a transfer, and waits for its
+   * first message as the leader.
+   */
+  public boolean isAwaitingSuccessor(int memberId) {
+    return roles.isAwaitingSuccessor(memberId);
+  }
+
   /** Offers committed entries again, in a deferred task, after the host has declined one. */
   public void resumeApplying() {
     scheduleFlush();

@@ -11,6 +11,7 @@ final class ReplicaContext {
   final LocalAdmission admission;
   final QuorumRules quorumRules;
   final Runnable flushScheduler;
+  final ApplyLagDetector applyLag;
 
   /** The time for timeouts. It starts at 0 and omits pauses of this replica. */
   long clockNanos;
@@ -51,6 +52,7 @@ final class ReplicaContext {
     termState = new TermState(store, startup.log().hardState(), flushScheduler);
     admission = new LocalAdmission(memberId, log, termState, token);
     quorumRules = new QuorumRules(log);
+    applyLag = new ApplyLagDetector(settings);
     isStateIncomplete = startup.isStateIncomplete();
     stateMachineStatus =
         startup.isSnapshotRequired()

@@ -62,6 +62,10 @@ final class RoleMachine {
     return follower != null && electionTimer.isLeaderKnown() ? follower.getLeaderId() : 0;
   }
 
+  boolean isAwaitingSuccessor(int memberId) {
+    return electionTimer.isAwaitingSuccessor(memberId);
+  }
+
   long getLeaderCommitIndex() {
     return follower != null && electionTimer.hasLeaderContact()
         ? follower.getLeaderCommitIndex()
@@ -69,6 +73,8 @@ final class RoleMachine {
   }
 
   void expireTimers(boolean isHeartbeatDue) {
+    context.applyLag.recordProgress(
+        context.log.getAppliedIndex(), findKnownCommitIndex(), context.clockNanos);
     if (leader == null) {
       // A replica whose disk has not even stored the term would only delay the election.
       if (electionTimer.isExpired() && canCampaign() && context.termState.isDurable()) {
@@ -85,6 +91,14 @@ final class RoleMachine {
         leader.sendHeartbeats();
       }
     }
+  }
+
+  /** Returns the commit index of this term's leader, or 0 if there is none. */
+  private long findKnownCommitIndex() {
+    if (leader != null) {
+      return context.log.getCommitIndex();
+    }
+    return follower != null ? follower.getLeaderCommitIndex() : 0;
   }
 
   void flushMessages() {
@@ -310,7 +324,11 @@ final class RoleMachine {
   private void campaignAfterRefusal(VoteRequest request, boolean isCandidateLogCurrent) {
     if (request.isPreVote()) {
       // Both have lost the leader and only this log can win, so waiting for the rank gains nothing.
-      if (getLeaderId() != 0 && canCampaign() && context.termState.isDurable()) {
+      // A candidate that returns from a stall is no evidence, so this member's own must suffice.
+      if (getLeaderId() != 0
+          && electionTimer.hasLeaderFailed()
+          && canCampaign()
+          && context.termState.isDurable()) {
         startPreVote();
       }
     } else if (!isCandidateLogCurrent && !isLastKnownLeader) {

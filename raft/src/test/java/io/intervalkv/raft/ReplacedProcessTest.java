@@ -62,7 +62,7 @@ class ReplacedProcessTest {
 
     for (RaftMessage response :
         List.of(
-            new HeartbeatResponse(term, originalCredential, 0, true, true, true),
+            new HeartbeatResponse(term, originalCredential, 0, true, true, true, false),
             new AppendResponse(term, replacementCredential, 0))) {
       newLeader.handleMessage(original.id, response);
       cluster.runFor(20);
@@ -72,7 +72,8 @@ class ReplacedProcessTest {
     }
 
     newLeader.handleMessage(
-        original.id, new HeartbeatResponse(term, replacementCredential, 0, true, true, true));
+        original.id,
+        new HeartbeatResponse(term, replacementCredential, 0, true, true, true, false));
     cluster.runFor(20);
     assertThat(newLeader.getCommitIndex()).isEqualTo(newLeader.getLastIndex());
   }

@@ -135,15 +135,16 @@ public final class FailureDetector {
    * @param bestRoundTripNanos the lowest sustained round trip to any responsive peer
    * @param isCongested whether this loop's own entries queue on all links, so that it would be no
    *     better leader
+   * @param hasStalled whether this loop has just omitted pings, which the peer then reports as lost
    */
-  void updateExclusion(long bestRoundTripNanos, boolean isCongested) {
+  void updateExclusion(long bestRoundTripNanos, boolean isCongested, boolean hasStalled) {
     isLastRoundTripSlow =
         !isCongested
             && !hasLocalOverload
             && isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
     boolean isImpaired =
         !isCongested
-            && (hasReportedImpairment
+            && ((hasReportedImpairment && !hasStalled)
                 || (!hasLocalOverload
                     && isLinkMuchSlower(delays.getSustainedRoundTripNanos(), bestRoundTripNanos)));
     isExcluded = isImpaired && recentExclusionNanos < settings.getMaxExclusionNanos();

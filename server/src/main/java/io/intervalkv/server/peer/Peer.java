@@ -32,6 +32,9 @@ public final class Peer {
    */
   private static final int PROBE_FAILURE_TICK_COUNT = 3;
 
+  /** An overloaded leader is silent for at most this many election timeouts. */
+  private static final int MAX_OVERLOAD_TIMEOUT_COUNT = 3;
+
   private final PeerMonitor monitor;
   private final EventLoop loop;
   private final FailureDetectionSettings settings;
@@ -332,7 +335,9 @@ public final class Peer {
         .setNetworkTimeoutNanos(
             monitor.getNetworkStalls().getMinTimeoutNanos(settings.tickInterval().toNanos()));
     detector.tick(monitor.getCommonStallNanos(), decay);
-    if (!isResponsive()
+    if (hasOutage()) {
+      probation.recordOutage(nowNanos);
+    } else if (!isResponsive()
         || isPortBlocked()
         || detector.isExcluded()
         || settings.isMuchSlower(peakDelayNanos, monitor.getHealth().getPeakDelayNanos())) {
@@ -365,6 +370,14 @@ public final class Peer {
     if (isKeepaliveDue || !replication.isEstablished()) {
       heartbeats.sendPing(replication);
     }
+  }
+
+  /** Returns whether the peer is unresponsive, and the load of its leaders cannot be the cause. */
+  private boolean hasOutage() {
+    return !isProcessAlive()
+        && (nodeHealth.leaderPercent() == 0
+            || detector.getNanosSinceLastPing()
+                > MAX_OVERLOAD_TIMEOUT_COUNT * detector.getElectionTimeoutNanos());
   }
 
   private void tickPortProbe(long intervalNanos) {

@@ -67,6 +67,9 @@ public final class PeerMonitor {
   private boolean isReplicationDelayed;
   private long congestionEndNanos = Long.MIN_VALUE;
 
+  /** Until this time, the pings of peers may have been sent during the last stall of this loop. */
+  private long stallExpiryNanos = Long.MIN_VALUE;
+
   /**
    * @param reportFactory reports the admissions to a process that may have been replaced
    */
@@ -260,6 +263,9 @@ public final class PeerMonitor {
           TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
           TimeUnit.NANOSECONDS.toMillis(elapsedNanos - offCpuNanos));
     }
+    if (latenessNanos > settings.minElectionTimeout().toNanos() / 2) {
+      stallExpiryNanos = nowNanos + settings.minElectionTimeout().toNanos();
+    }
     localStalls.recordStall(
         latenessNanos, Math.max(settings.minElectionTimeout().toNanos(), 2 * commonStallNanos));
 
@@ -282,7 +288,9 @@ public final class PeerMonitor {
         Math.min(latenessNanos, offCpuNanos),
         bestRoundTripNanos == Long.MAX_VALUE ? 0 : bestRoundTripNanos);
     for (Peer peer : activePeers) {
-      peer.getDetector().updateExclusion(bestRoundTripNanos, nowNanos < congestionEndNanos);
+      peer.getDetector()
+          .updateExclusion(
+              bestRoundTripNanos, nowNanos < congestionEndNanos, nowNanos < stallExpiryNanos);
     }
   }
 

@@ -13,6 +13,7 @@ public final class Probation {
   private long durationNanos;
   private long endNanos = Long.MIN_VALUE;
   private long minEndNanos = Long.MIN_VALUE;
+  private long outageEndNanos = Long.MIN_VALUE;
   private long resetNanos = Long.MIN_VALUE;
   private boolean hasAttempt;
 
@@ -35,6 +36,17 @@ public final class Probation {
     hasAttempt = false;
     endNanos = nowNanos + durationNanos;
     minEndNanos = nowNanos + minNanos;
+  }
+
+  /** Records a failure that no load explains. */
+  public void recordOutage(long nowNanos) {
+    recordFailure(nowNanos);
+    outageEndNanos = endNanos;
+  }
+
+  /** Like {@link #hasEnded}, but only for the failures of {@link #recordOutage}. */
+  public boolean hasEndedForOutages(long nowNanos) {
+    return nowNanos >= outageEndNanos;
   }
 
   /** Like {@link #hasEnded}, but without the extension for repeated failures. */

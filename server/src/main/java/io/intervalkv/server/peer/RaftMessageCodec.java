@@ -2,6 +2,7 @@ package io.intervalkv.server.peer;
 
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.raft.Credential;
 import io.intervalkv.raft.LogEntry;
@@ -63,6 +64,9 @@ final class RaftMessageCodec {
         writer.writeBoolean(response.isStateComplete());
         writer.writeBoolean(response.canRetainEntries());
         writer.writeBoolean(response.isVoteFloorRaised());
+        if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+          writer.writeBoolean(response.isApplyLagging());
+        }
       }
       case VoteRequest request -> {
         writeHeader(5, message, writer);
@@ -150,7 +154,8 @@ final class RaftMessageCodec {
               reader.readVarLong(),
               reader.readBoolean(),
               reader.readBoolean(),
-              reader.readBoolean());
+              reader.readBoolean(),
+              reader.getFormatVersion() >= FormatRange.VERSION_7 && reader.readBoolean());
       case 5 ->
           new VoteRequest(
               term,

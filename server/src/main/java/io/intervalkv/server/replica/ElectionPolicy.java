@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class ElectionPolicy {
   private static final int RESTART_CAMPAIGN_DELAY_FACTOR = 4;
 
+  /** The election timeouts for which the source of a transfer waits for a responsive target. */
+  private static final int SUCCESSOR_TIMEOUT_FACTOR = 4;
+
   private record WithheldAppend(Peer sender, RaftMessage message) {}
 
   private final RaftReplica raft;
@@ -106,6 +109,9 @@ final class ElectionPolicy {
   long getElectionTimeoutNanos(int memberId) {
     Peer peer = peers.getPeer(memberId);
     FailureDetector detector = peer.getDetector();
+    if (isTakingOver(memberId)) {
+      return SUCCESSOR_TIMEOUT_FACTOR * detector.getElectionTimeoutNanos();
+    }
     if (hasKnownLeader || raft.getRole() == RaftRole.CANDIDATE) {
       return backoff.scaleTimeout(detector.getElectionTimeoutNanos());
     }
@@ -123,12 +129,20 @@ final class ElectionPolicy {
   /** See {@link RaftHost#isSuspected}. */
   boolean isSuspected(int leaderId) {
     FailureDetector detector = peers.getPeer(leaderId).getDetector();
-    return detector.isDisconnected() || isExcluded(detector);
+    return detector.isDisconnected() || (isExcluded(detector) && !isTakingOver(leaderId));
   }
 
   /** See {@link RaftHost#isDelayed}. */
   boolean isDelayed(int leaderId) {
     return !backoff.isActive() && peers.getPeer(leaderId).getDetector().isLastRoundTripSlow();
+  }
+
+  /**
+   * Returns whether {@code memberId} is the responsive target of this replica's transfer. Its
+   * election waits behind the backlog for which this replica has given up the shard.
+   */
+  private boolean isTakingOver(int memberId) {
+    return raft.isAwaitingSuccessor(memberId) && peers.getPeer(memberId).isResponsive();
   }
 
   private boolean isExcluded(FailureDetector detector) {

@@ -171,6 +171,8 @@ final class LeadershipPolicy {
     } else {
       // If the transfer fails, this replica still leads, and must not try again at once.
       minTermEndNanos = nowNanos + minTermNanos;
+    }
+    if (criterion.getMode() == TransferMode.PLANNED) {
       peer.getProbation().recordAttempt(nowNanos);
     }
     if (criterion == LeaderCriterion.HEALTH) {

@@ -62,7 +62,7 @@ final class SuccessorSearch {
    */
   private final long maxStorageDelayNanos;
 
-  /** A node with a lower delay takes its share from a saturated one, despite a probation. */
+  /** A node with a lower delay takes its share from a saturated one, despite a recent overload. */
   private final long maxReliefDelayMicros;
 
   SuccessorSearch(
@@ -198,6 +198,7 @@ final class SuccessorSearch {
     // An overload makes each leader in turn miss its heartbeats, and must not end with only one. It
     // also raises the peak delay of a loop, but not the delay in the health of its node.
     if (local.isSaturated()
+        && peer.getProbation().hasEndedForOutages(nowNanos)
         && !peer.getDetector().isLate()
         && ((remote.isSaturated() && isComparable)
             || remote.getExpectedDelayMicros() < maxReliefDelayMicros)) {

@@ -46,7 +46,7 @@ class PeerFrameTest {
             new RaftMessage.AppendRejection(5, recovering, 2, 300, 200, 3, 100),
             new RaftMessage.SnapshotOffer(5, 200),
             new RaftMessage.Heartbeat(5, 299, 298, 7, true),
-            new RaftMessage.HeartbeatResponse(5, recovering, 300, true, false, false),
+            new RaftMessage.HeartbeatResponse(5, recovering, 300, true, false, false, false),
             new RaftMessage.VoteRequest(6, -7, 2, 302, 5, true),
             new RaftMessage.VoteResponse(6, admitted, -7, false, true),
             new RaftMessage.AdvanceVote(6, admitted, -7, new LogPosition(302, 5)),

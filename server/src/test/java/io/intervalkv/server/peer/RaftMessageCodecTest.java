@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.raft.Credential;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
@@ -15,9 +16,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RaftMessageCodecTest {
   @ParameterizedTest
-  @CsvSource({"true,false,false", "false,true,false", "false,false,true"})
+  @CsvSource({
+    "true,false,false,false",
+    "false,true,false,false",
+    "false,false,true,false",
+    "false,false,false,true"
+  })
   void decodesEachFlagOfAHeartbeatResponse(
-      boolean isStateComplete, boolean canRetainEntries, boolean isVoteFloorRaised) {
+      boolean isStateComplete,
+      boolean canRetainEntries,
+      boolean isVoteFloorRaised,
+      boolean isApplyLagging) {
     RaftMessage message =
         new RaftMessage.HeartbeatResponse(
             5,
@@ -25,10 +34,12 @@ class RaftMessageCodecTest {
             300,
             isStateComplete,
             canRetainEntries,
-            isVoteFloorRaised);
+            isVoteFloorRaised,
+            isApplyLagging);
     Encodable frame = writer -> RaftMessageCodec.encodeMessage(message, writer);
+    byte[] bytes = frame.encodeToBytes(FormatRange.VERSION_7);
 
-    assertThat(RaftMessageCodec.decodeMessage(new BinaryReader(frame.encodeToBytes())))
+    assertThat(RaftMessageCodec.decodeMessage(new BinaryReader(bytes, FormatRange.VERSION_7)))
         .isEqualTo(message);
   }
 
