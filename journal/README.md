@@ -11,6 +11,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Order between sessions](real-time-order.md)
 - [One cluster time with measured bounds](cluster-time.md)
 - [Fresh snapshots without clocks](fresh-snapshots.md)
+- [Real-time order without the reference](holdover.md)
 - [Rules for scans, counters and intents](scans-counters-intents.md)
 - [Hot keys](hot-keys.md)
 - [Intents without hints](tentative-intents.md)

@@ -68,7 +68,7 @@ Most other classes ran with two offsets. These cases failed, and were neither tr
 - `LargeValueFloodTest.repeatsReservationsRarelyAfterALongWait`: 71 commits, against more than 80.
 - `LeadershipPolicyTest.movesLeadersOfImpairedNodesTogether` with CPU steal: 2.88 s, against 0.05.
 - `ClusterTimeTest.keepsOrderAfterOneRawClockHasJumpedForward`: an empty `Optional`.
-- `ClockErrorTest.followsNoJumpOfBothClocksOfOneNode`: a version 262 ms ahead. On a later build, that recurred with one of five offsets.
+- `ClockErrorTest.followsNoJumpOfBothClocksOfOneNode`: a version 262 ms ahead. On a later build, that recurred with one of five offsets. It is [a designed step](holdover.md#other-leads).
 - `ClusterTimeTest.addsNoWaitToTheReplicationRoundBetweenDistantZones`, with two of those five: 13.3 ms, against 13.
 - `SimulationTest.passesSeedsWithAnOverloadAndReachesShedding`: no seed reached one of its counters.
 

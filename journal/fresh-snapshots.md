@@ -63,6 +63,8 @@ Until the finalization it depends on the cluster time as before. Marking earlier
 
 ## The order of commits
 
+The first row below was too wide: with correct raw clocks, [holdover](holdover.md) keeps the order in a partition.
+
 The same query could order read-write transactions: each would ask all shards first. It does not close the remaining rows of the guarantees.
 
 | Row | Why it stays |

@@ -13,4 +13,4 @@ A stored offset of each wall clock would also cover clocks that are always wrong
 **Test.** `ClusterTimeTest.servesASessionThatIsAheadOfARestartedGroup` and `continuesFromTheWallClocksOfAGroupThatRestartsAlone`.
 
 **Cost.** If most wall clocks of such a group are ahead, the cluster time follows them for good. If the cluster time leads them by over 10 s, the refusals remain until the group reaches another.
-An independent tester showed that, and `servesThatSessionAfterTheWallClocksHaveSteppedBack` is expected to fail. Each node would have to store the lead, such as in the cluster map. That was not tried.
+An independent tester showed that, and `servesThatSessionAfterTheWallClocksHaveSteppedBack` is expected to fail. Each node would have to store the lead, such as in the cluster map. That was not tried, and [covers only short outages](../holdover.md#other-leads).

@@ -83,6 +83,14 @@ public final class Simulation {
   /** With errors of the cluster time, the faults last longer than its leases and disputes. */
   private static final Duration TIME_ERROR_EXTENSION = Duration.ofSeconds(10);
 
+  /** These values select none of the seeds that the build runs without such outages. */
+  static final long FIRST_REFERENCE_OUTAGE_SEED = 92_000_000;
+
+  static final long REFERENCE_OUTAGE_SEED_INTERVAL = 7;
+
+  /** An outage of the time reference lasts for several of its leases. */
+  private static final Duration REFERENCE_OUTAGE_EXTENSION = Duration.ofSeconds(25);
+
   private Simulation() {}
 
   /**
@@ -95,7 +103,7 @@ public final class Simulation {
     Scheduler scheduler = new Scheduler(seed, trace);
     RandomGenerator random = scheduler.createRandom();
     ClusterConfiguration configuration = ClusterConfiguration.drawConfiguration(random);
-    if (hasTimeErrors(seed)) {
+    if (hasTimeErrors(seed) || hasReferenceOutages(seed)) {
       configuration = configuration.withTwoGroups();
     }
     SimulatedCluster cluster =
@@ -116,6 +124,7 @@ public final class Simulation {
             hasFeed(seed),
             hasExpiry(seed),
             hasTimeErrors(seed),
+            hasReferenceOutages(seed),
             hasUpgrade(seed) ? new UpgradeScenario(cluster) : null);
       }
     } catch (RuntimeException exception) {
@@ -156,6 +165,11 @@ public final class Simulation {
         && (seed - FIRST_TIME_ERROR_SEED) % TIME_ERROR_SEED_INTERVAL == 0;
   }
 
+  private static boolean hasReferenceOutages(long seed) {
+    return seed >= FIRST_REFERENCE_OUTAGE_SEED
+        && (seed - FIRST_REFERENCE_OUTAGE_SEED) % REFERENCE_OUTAGE_SEED_INTERVAL == 0;
+  }
+
   private static boolean hasUpgrade(long seed) {
     return seed >= FIRST_UPGRADE_SEED && (seed - FIRST_UPGRADE_SEED) % UPGRADE_SEED_INTERVAL == 0;
   }
@@ -186,11 +200,14 @@ public final class Simulation {
       boolean hasFeed,
       boolean hasExpiry,
       boolean hasTimeErrors,
+      boolean hasReferenceOutages,
       @Nullable UpgradeScenario upgrade) {
     Scheduler scheduler = cluster.getScheduler();
     Workload workload = new Workload(cluster);
     FaultInjector faults =
-        new FaultInjector(cluster, hasOutages || hasSlowRepairs ? OUTAGE_FAULT_INTERVAL_FACTOR : 1);
+        new FaultInjector(
+            cluster,
+            hasOutages || hasSlowRepairs || hasReferenceOutages ? OUTAGE_FAULT_INTERVAL_FACTOR : 1);
     RetentionChecker retention =
         new RetentionChecker(scheduler, cluster.getConfiguration().tuning().shard());
     cluster.getNetwork().addObserver(retention::observeFrame);
@@ -215,6 +232,10 @@ public final class Simulation {
       faultDuration = faultDuration.plus(TIME_ERROR_EXTENSION);
       workload.allowClusterTimeErrors();
       faults.startClusterTimeFaults();
+    }
+    if (hasReferenceOutages) {
+      faultDuration = faultDuration.plus(REFERENCE_OUTAGE_EXTENSION);
+      faults.startReferenceOutages();
     }
     if (hasOutages) {
       faults.startOutages();

@@ -269,6 +269,74 @@ class ClusterTimeTest {
     runTrials(Duration.ofSeconds(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOrderBetweenSeparatedGroupsWithoutTheMetadataShard(boolean hasRestart) {
+    startCluster(0);
+    List<SimulatedNode> group = listReplicaNodes(findShardId(keys.getLast()));
+    slowDownOscillators(group);
+    hosts.forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+    if (hasRestart) {
+      group.forEach(SimulatedNode::kill);
+      group.forEach(SimulatedNode::start);
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+    }
+    separateNodes(group);
+
+    runTrialsOfCommits(Duration.ofSeconds(15));
+
+    assertThat(listUncertaintiesMicros()).hasSize(6).containsOnly(0L);
+    assertThat(measureCommitNanos()).isLessThan(80_000_000);
+  }
+
+  /** The second group gets no sample in the first 3 s after the restart. */
+  @Test
+  void continuesTheTimeOfOtherNodesAfterARestartOfTheMetadataShard() {
+    startCluster(0);
+    hosts.forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    List<Machine> secondGroup = listReplicaMachines(keys.getLast());
+    FrameRule samples =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    frame.purpose() == Handshake.Purpose.TIME
+                        && secondGroup.contains(frame.target()));
+    hosts.forEach(SimulatedNode::start);
+
+    runTrialsOfCommits(Duration.ofSeconds(3));
+    assertThat(listUncertaintiesMicros()).filteredOn(micros -> micros > 0).hasSize(6);
+    samples.releaseFrames();
+    runTrialsOfCommits(Duration.ofSeconds(5));
+
+    assertThat(listUncertaintiesMicros()).allMatch(micros -> micros > 0 && micros < 2000);
+  }
+
+  /** Each new reference moves the time forward by its uncertainty, and the wall clocks steer it. */
+  @Test
+  void keepsOrderWithAGroupThatIsCutOffWhileTheReferenceFailsOver() {
+    startCluster(0);
+    List<SimulatedNode> group = listReplicaNodes(findShardId(keys.getLast()));
+    slowDownOscillators(group);
+    setAllClocks(500_000);
+    for (SimulatedNode source : hosts) {
+      hosts.forEach(
+          target -> source.getMachine().setOneWayDelayNanos(target.getMachine(), 1_300_000));
+    }
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+    separateNodes(group);
+
+    for (int round = 0; round < 4; round++) {
+      SimulatedNode reference = cluster.findLeader(ClusterMap.METADATA_SHARD_ID).orElseThrow();
+      reference.kill();
+      runTrialsOfCommits(Duration.ofSeconds(1));
+      reference.start();
+      runTrialsOfCommits(Duration.ofSeconds(5));
+    }
+  }
+
   @Test
   void asksAllShardsForSnapshotsWhileOneGroupGetsNoTime() {
     startCluster(20_000);
@@ -577,6 +645,13 @@ class ClusterTimeTest {
     cluster.getNetwork().addPartition(new Partition(machines, others, true, true));
   }
 
+  /** Gives {@code slowNodes} the lowest tolerated rate, and all other nodes the highest. */
+  private void slowDownOscillators(List<SimulatedNode> slowNodes) {
+    cluster
+        .getNodes()
+        .forEach(node -> node.getMachine().setDriftPpm(slowNodes.contains(node) ? -150 : 150));
+  }
+
   private int findShardId(Key key) {
     return sessions.getFirst().getClusterMap().findShard(key.getHashPosition()).shardId();
   }
@@ -650,6 +725,17 @@ class ClusterTimeTest {
       long version = commitPut(sessions.getFirst(), writtenKey);
       assertThat(commitPut(sessions.getLast(), otherKey)).isGreaterThan(version);
       cluster.getScheduler().advanceTime(Duration.ofMillis(37));
+    }
+  }
+
+  /** Each session uses only one group, so no session version orders the commits. */
+  private void runTrialsOfCommits(Duration duration) {
+    long endNanos = cluster.getScheduler().getNowNanos() + duration.toNanos();
+    long previousVersion = 0;
+    for (int trial = 0; cluster.getScheduler().getNowNanos() < endNanos; trial++) {
+      long version = commitPut(sessions.get(trial % 2), keys.get(trial % 2));
+      assertThat(version).isGreaterThan(previousVersion);
+      previousVersion = version;
     }
   }
 

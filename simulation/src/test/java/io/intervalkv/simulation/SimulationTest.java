@@ -233,6 +233,23 @@ class SimulationTest {
   }
 
   @Test
+  void passesSeedsWithOutagesOfTheTimeReference() {
+    List<SimulationResult> results =
+        LongStream.range(0, 6)
+            .parallel()
+            .map(
+                index ->
+                    Simulation.FIRST_REFERENCE_OUTAGE_SEED
+                        + index * Simulation.REFERENCE_OUTAGE_SEED_INTERVAL)
+            .mapToObj(seed -> Simulation.runSeed(seed, null))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(result -> assertThat(result.failure()).as("seed %d", result.seed()).isNull())
+        .anyMatch(result -> result.counters().containsKey("check.holdover_polls"));
+  }
+
+  @Test
   void givesOneTracePerSeed() {
     List<String> firstLines = new ArrayList<>();
     List<String> secondLines = new ArrayList<>();

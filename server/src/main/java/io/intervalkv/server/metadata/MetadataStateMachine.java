@@ -171,6 +171,11 @@ public final class MetadataStateMachine implements StateMachine {
           new Content(null, timeEpoch, hasLead ? wallLeadMicros : LeaseRecord.UNKNOWN_LEAD)
               .encodeToBytes());
     }
+
+    @Override
+    public void recordStep() {
+      context.countEvent("cluster_time_steps");
+    }
   }
 
   @Override

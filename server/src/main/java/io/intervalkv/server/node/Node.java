@@ -281,7 +281,11 @@ public final class Node {
     loops.forEach(loop -> loop.getEventLoop().execute(loop::recordOldDisk));
   }
 
-  /** Returns whether leaders may select versions without an upper bound of the cluster time. */
+  public ClusterClock getClusterClock() {
+    return clock;
+  }
+
+  /** Returns whether leaders may select versions although this node is not synchronized. */
   public boolean isTimeInDoubt() {
     return clock.isUsable() && clock.getLatestMicros() == 0;
   }

@@ -15,6 +15,11 @@ import java.util.function.LongSupplier;
  * <p>Each sample is widened by its whole round trip, so the bounds hold for any delay in either
  * direction. They assume only that the raw clock's drift is bounded, and do not use the wall clock.
  *
+ * <p>A lease only excludes steps of the time, which are rare. So an upper bound stays in use after
+ * its lease, in <em>holdover</em>: leaders select versions from it, nodes pass it on, and a new
+ * reference continues from it. It then rises faster, which covers the failovers of a reference that
+ * this node cannot reach.
+ *
  * <p>A raw clock that stops during the pause of a virtual machine breaks that assumption. Every
  * node therefore adopts each higher lower bound that a peer sends. One that passes the upper bound
  * ends the lease, and {@linkplain #isDisproved disproves} the readings that were too low. The
@@ -23,6 +28,15 @@ import java.util.function.LongSupplier;
 public final class ClusterClock {
   /** The longest lease. A failover of the metadata shard takes much less. */
   static final long LEASE_MICROS = TimeUnit.SECONDS.toMicros(4);
+
+  /**
+   * How far a reference may narrow its inherited bounds without passing an upper bound in holdover.
+   * That happens at most once per lease, so such a bound gains this much per lease.
+   */
+  static final long MAX_NARROWING_MICROS = TimeUnit.MILLISECONDS.toMicros(4);
+
+  /** Each result waits for the width of the bounds. In holdover, it reaches this in about 30 s. */
+  private static final long MAX_HOLDOVER_WIDTH_MICROS = TimeUnit.MILLISECONDS.toMicros(60);
 
   /** A leader waits this long for a current time, which covers the start of a reference. */
   private static final long MAX_TIME_WAIT_MICROS = LEASE_MICROS + TimeUnit.SECONDS.toMicros(2);
@@ -41,15 +55,26 @@ public final class ClusterClock {
   private static final long NEVER = Long.MAX_VALUE;
 
   /**
-   * @param upper is known, and not below {@code lower}, until the raw time {@code leaseEndMicros}
+   * @param upper is known, and not below {@code lower}, until the raw time {@code leaseEndMicros}.
+   *     If it is known afterwards, it is in holdover
    */
   private record Interval(TimeBound lower, TimeBound upper, long leaseEndMicros) {
     static Interval createUnbounded(TimeBound lower) {
       return new Interval(lower, TimeBound.UNKNOWN, Long.MIN_VALUE);
     }
 
+    /** Returns 0 if there is no upper bound. */
+    long computeUpperMicros(long nowMicros) {
+      long upperMicros = upper.extendAsUpper(nowMicros);
+      if (isLeased(nowMicros) || upperMicros == 0) {
+        return upperMicros;
+      }
+      long grantAgeMicros = nowMicros - leaseEndMicros + LEASE_MICROS;
+      return upperMicros + Math.ceilDiv(grantAgeMicros, LEASE_MICROS / MAX_NARROWING_MICROS);
+    }
+
     long computeWidthMicros(long nowMicros) {
-      return upper.extendAsUpper(nowMicros) - lower.extendAsLower(nowMicros);
+      return computeUpperMicros(nowMicros) - lower.extendAsLower(nowMicros);
     }
 
     boolean isLeased(long nowMicros) {
@@ -59,6 +84,12 @@ public final class ClusterClock {
     boolean isSynchronized(long nowMicros) {
       return isLeased(nowMicros)
           && computeWidthMicros(nowMicros) <= Limits.MAX_TIME_UNCERTAINTY_MICROS;
+    }
+
+    boolean isInHoldover(long nowMicros) {
+      return !isLeased(nowMicros)
+          && upper.micros() > 0
+          && computeWidthMicros(nowMicros) <= MAX_HOLDOVER_WIDTH_MICROS;
     }
   }
 
@@ -130,17 +161,24 @@ public final class ClusterClock {
     return current.isSynchronized(nowMicros) ? current.upper().extendAsUpper(nowMicros) : 0;
   }
 
+  /** Returns the upper bound from which leaders select versions after the lease, or 0. */
+  public long getHoldoverMicros() {
+    long nowMicros = getRawMicros();
+    Interval current = interval;
+    return current.isInHoldover(nowMicros) ? current.computeUpperMicros(nowMicros) : 0;
+  }
+
   /**
-   * Returns the positive time from which a leader selects versions. Without synchronization it is
-   * an estimate that stays close to the lower bound, so that acknowledgements need no reference.
+   * Returns the positive time from which a leader selects versions. If the bounds are too far
+   * apart, it is an estimate near the lower one, so that acknowledgements need no reference.
    */
   public TimeReading readTime() {
     long nowMicros = getRawMicros();
     Interval current = interval;
     boolean isSynchronized = current.isSynchronized(nowMicros);
     long versionMicros =
-        isSynchronized
-            ? Math.max(loggedMicros, current.upper().extendAsUpper(nowMicros))
+        isSynchronized || current.isInHoldover(nowMicros)
+            ? Math.max(loggedMicros, current.computeUpperMicros(nowMicros))
             : Math.max(loggedMicros, current.lower().extendAsLower(nowMicros))
                 + lastUncertaintyMicros;
     long marginMicros = Math.min(getDisputedMicros(), MAX_DISPUTE_MARGIN_MICROS);
@@ -253,15 +291,29 @@ public final class ClusterClock {
       } else {
         adoptLease(sample, upper, leaseEndMicros, nowMicros);
       }
+    } else if (sample.latestMicros() > 0 && !interval.isLeased(nowMicros)) {
+      adoptHoldover(sample, new Interval(interval.lower(), upper, leaseEndMicros), nowMicros);
     }
     isCurrent |= sample.isCurrent();
+  }
+
+  /** Keeps the lower of two upper bounds without a lease, unless the lower bound disproves it. */
+  private void adoptHoldover(TimeSample sample, Interval candidate, long nowMicros) {
+    long widthMicros = candidate.computeWidthMicros(nowMicros);
+    if (candidate.upper().extendAsUpper(nowMicros) >= interval.lower().extendAsLower(nowMicros)
+        && (interval.upper().micros() == 0
+            || widthMicros < interval.computeWidthMicros(nowMicros))) {
+      epoch = sample.epoch();
+      wallOffsetMicros = sample.wallOffsetMicros();
+      interval = candidate;
+    }
   }
 
   private void adoptLease(TimeSample sample, TimeBound upper, long leaseEndMicros, long nowMicros) {
     TimeBound ownUpper = interval.upper();
     // Samples of an earlier grant keep circulating, with an older offset and wider bounds.
     boolean isNewGrant = leaseEndMicros - MIN_GRANT_GAP_MICROS > interval.leaseEndMicros();
-    if (sample.epoch() == epoch && ownUpper.micros() > 0) {
+    if (sample.epoch() == epoch && interval.isLeased(nowMicros)) {
       boolean isLower = upper.extendAsUpper(nowMicros) < ownUpper.extendAsUpper(nowMicros);
       interval =
           new Interval(
@@ -291,7 +343,7 @@ public final class ClusterClock {
     if (gainMicros <= 0) {
       return;
     }
-    boolean isAboveUpper = micros > interval.upper().extendAsUpper(nowMicros);
+    boolean isAboveUpper = micros > interval.computeUpperMicros(nowMicros);
     // A gain is recorded before the bound, so that no thread sees the bound without it.
     if (!interval.isLeased(nowMicros)) {
       if (nowMicros < disputeEndMicros && !hasLease) {
@@ -308,13 +360,13 @@ public final class ClusterClock {
             : new Interval(lower, interval.upper(), interval.leaseEndMicros());
   }
 
-  /** Its {@code latestMicros} is the last upper bound, extended also after its lease, or 0. */
+  /** Its {@code latestMicros} is the upper bound, with or without a lease, or 0. */
   synchronized TimeSample createSample() {
     boolean isUsable = isUsable();
     long nowMicros = getRawMicros();
     return new TimeSample(
         interval.lower().extendAsLower(nowMicros),
-        interval.upper().extendAsUpper(nowMicros),
+        interval.computeUpperMicros(nowMicros),
         epoch,
         interval.isLeased(nowMicros) ? interval.leaseEndMicros() - nowMicros : 0,
         wallOffsetMicros,

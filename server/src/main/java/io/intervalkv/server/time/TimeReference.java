@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * <p>The time runs on the raw clock, and is steered slowly towards the median wall clock of the
  * shard's hosts. Each lease is a committed entry, so a later leader knows when all have expired.
  * Until then, no lower bound may pass their upper bounds. A new leader with a lease therefore
- * continues within its own interval, and nodes notice nothing. Any other start, and any forward
- * step, waits for that expiry, so every node knows beforehand that it is not synchronized. A leader
- * without any upper bound starts above a {@link VersionSurvey}. It cannot ask a node that is cut
- * off, so it also starts above the time that the wall clocks and their logged offset imply.
+ * continues within its own interval, and nodes notice nothing. So does one whose bound of the last
+ * epoch is in holdover. Any other start is a step, which waits for that expiry, so every node knows
+ * beforehand that it is not synchronized. A leader without any upper bound starts above a {@link
+ * VersionSurvey}. It cannot ask a node that is cut off, so it also starts above the time that the
+ * wall clocks and their logged offset imply.
  */
 public final class TimeReference {
   /** The log of the metadata shard. */
@@ -31,6 +32,9 @@ public final class TimeReference {
 
     /** Logs a grant. Its commit is reported to {@link #handleCommit}. */
     void proposeGrant(long epoch, long wallLeadMicros);
+
+    /** Reports that the time may pass upper bounds that are in holdover. */
+    default void recordStep() {}
   }
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -92,7 +96,7 @@ public final class TimeReference {
      * that commits, a leader of a later term can still continue from one of them.
      */
     long getUncertaintyMicros() {
-      return leaseEndMicros - ClusterClock.LEASE_MICROS < inheritedExpiryMicros
+      return leaseEndMicros < inheritedExpiryMicros + ClusterClock.LEASE_MICROS
           ? inheritedUncertaintyMicros
           : 0;
     }
@@ -151,8 +155,12 @@ public final class TimeReference {
   /** Reports the commit of the last proposed grant. */
   public void handleCommit() {
     if (pendingGrant != null) {
-      pendingGrant.epoch().leaseEndMicros =
-          pendingGrant.proposalMicros() + ClusterClock.LEASE_MICROS;
+      Epoch granted = pendingGrant.epoch();
+      long uncertaintyMicros = granted.getUncertaintyMicros();
+      granted.leaseEndMicros = pendingGrant.proposalMicros() + ClusterClock.LEASE_MICROS;
+      if (uncertaintyMicros - granted.getUncertaintyMicros() > ClusterClock.MAX_NARROWING_MICROS) {
+        log.recordStep();
+      }
       pendingGrant = null;
       publishSample();
     }
@@ -209,7 +217,15 @@ public final class TimeReference {
     // If the raw clock has jumped, it does not show how long ago the last grant was.
     long expiryMicros =
         Math.max(leases.expiryMicros(), clock.getResumeMicros() + LeaseRecord.MAX_LEASE_MICROS);
-    if (own.leaseMicros() > 0 && !isStepPending) {
+    boolean isLeased = own.leaseMicros() > 0;
+    // An earlier epoch may have ended with a step.
+    boolean isInHoldover =
+        own.latestMicros() > 0 && own.epoch() == leases.epoch() && clock.getHoldoverMicros() > 0;
+    if ((isLeased || isInHoldover) && !isStepPending) {
+      if (!isLeased) {
+        // The other nodes are in holdover too, and need a sample before these bounds narrow.
+        expiryMicros = Math.max(expiryMicros, nowMicros + ClusterClock.LEASE_MICROS);
+      }
       wallOffsetMicros = own.wallOffsetMicros();
       // The thread can stall between two clock reads, so each bound uses the read on its safe side.
       long upperOffsetMicros = own.latestMicros() - nowMicros;
@@ -241,6 +257,7 @@ public final class TimeReference {
       clusterMicros = Math.max(clusterMicros, wallMicros);
     }
     isStepPending = false;
+    log.recordStep();
     wallOffsetMicros =
         hasWallClock ? wallMicros - clusterMicros : -Math.max(0, leases.wallLeadMicros());
     return createEpoch(clusterMicros - nowMicros, 0, Long.MIN_VALUE);

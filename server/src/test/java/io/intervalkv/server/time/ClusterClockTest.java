@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
@@ -93,6 +94,36 @@ class ClusterClockTest {
     assertThat(clock.isUsable()).isTrue();
     assertThat(clock.getEarliestMicros()).isBetween(getTrueMicros() - 2_000_000, getTrueMicros());
     assertThat(clock.readTime().versionMicros() - clock.getEarliestMicros()).isBetween(200L, 210L);
+  }
+
+  @Test
+  void selectsVersionsFromARisingUpperBoundInHoldover() {
+    driftPpm = -499;
+    exchangeSample(100, 100);
+    for (int leaseCount = 1; leaseCount <= 7; leaseCount++) {
+      advanceTime(ClusterClock.LEASE_MICROS + 2000);
+      stepMicros += ClusterClock.MAX_NARROWING_MICROS;
+
+      assertThat(clock.getLatestMicros()).isZero();
+      assertThat(clock.readTime().versionMicros()).isGreaterThanOrEqualTo(getTrueMicros());
+    }
+    advanceTime(ClusterClock.LEASE_MICROS);
+    assertThat(clock.getHoldoverMicros()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, true", "30000, false", "-5000, false"})
+  void adoptsALowerUpperBoundWithoutALeaseUnlessItIsDisproved(long leadMicros, boolean isAdopted) {
+    exchangeSample(100, 100);
+    advanceTime(2 * ClusterClock.LEASE_MICROS);
+
+    clock.addSample(
+        new TimeSample(0, getTrueMicros() + leadMicros, EPOCH + 1, 0, 0, true),
+        clock.getRawMicros());
+
+    assertThat(clock.createSample().epoch()).isEqualTo(isAdopted ? EPOCH + 1 : EPOCH);
+    assertThat(clock.getHoldoverMicros()).isGreaterThan(getTrueMicros());
+    assertThat(clock.getLatestMicros()).isZero();
   }
 
   @Test

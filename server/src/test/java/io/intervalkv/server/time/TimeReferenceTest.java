@@ -94,6 +94,22 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
     assertThat(clock.getUncertaintyMicros()).isBetween(1L, 1000L);
   }
 
+  /** The last epoch may have begun with a step, which a bound of an earlier one does not cover. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesFromABoundInHoldoverOnlyIfItIsOfTheLastEpoch(boolean isLastEpoch) {
+    loop.setWallClockMicros(ORIGIN_MICROS);
+    long epoch = isLastEpoch ? OLD_EPOCH : OLD_EPOCH - 1;
+    clock.addSample(new TimeSample(ORIGIN_MICROS, ORIGIN_MICROS + 100, epoch, 0, 0, true), 0);
+    TimeReference reference = startReference();
+
+    advanceMillis(100);
+    reference.handleCommit();
+
+    assertThat(clock.getLatestMicros() > 0).isEqualTo(isLastEpoch);
+    assertThat(clock.getEarliestMicros()).isLessThanOrEqualTo(ORIGIN_MICROS + rawMicros);
+  }
+
   /** Release 0.2.0 has logged no grant, and a shard's commits may be ahead of the wall clocks. */
   @Test
   void startsTheFirstEpochOfAnOldClusterAboveItsShards() {

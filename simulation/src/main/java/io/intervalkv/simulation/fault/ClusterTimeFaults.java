@@ -5,6 +5,7 @@ import static io.intervalkv.simulation.runtime.Draws.drawElement;
 import static io.intervalkv.simulation.runtime.Draws.drawLogUniform;
 import static io.intervalkv.simulation.runtime.Draws.drawSubset;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Partition;
@@ -47,6 +48,34 @@ final class ClusterTimeFaults {
           injectFault(drawElement(random, List.of(Kind.values())));
           scheduleFault();
         });
+  }
+
+  /**
+   * Repeatedly keeps nodes from the reference for longer than a lease. The raw clocks stay correct,
+   * so real-time order holds.
+   */
+  void scheduleReferenceOutage() {
+    repairs.scheduleFault(
+        drawDuration(random, 1000, 12_000),
+        () -> {
+          injectReferenceOutage(drawDuration(random, 4000, 25_000));
+          scheduleReferenceOutage();
+        });
+  }
+
+  private void injectReferenceOutage(Duration duration) {
+    List<SimulatedNode> group =
+        listReplicaNodes(random.nextInt(cluster.getConfiguration().shardCount() + 1));
+    cluster.getScheduler().getTrace().recordEvent("fault.reference_outage", "for " + duration);
+    if (random.nextBoolean()) {
+      separateNodes(group.stream().map(SimulatedNode::getMachine).toList(), duration);
+      return;
+    }
+    List<SimulatedNode> hosts = listReplicaNodes(ClusterMap.METADATA_SHARD_ID);
+    for (SimulatedNode host : drawSubset(random, hosts, random.nextInt(hosts.size() + 1))) {
+      host.kill();
+      repairs.scheduleRepair(drawDuration(random, 1000, duration.toMillis()), host::start);
+    }
   }
 
   private void injectFault(Kind kind) {
