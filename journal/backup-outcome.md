@@ -17,21 +17,46 @@ They were compared by reasoning; only the last was built.
 | `--abandon` creates `manifest.json` as a tombstone | It must be deleted in the end, after which a paused backup creates a manifest without segments |
 | **Both create `incomplete/outcome<pin id>.json`** | Chosen. A completion stores its manifest there, so whoever loses can publish it for a winner that has died |
 
-An abandonment deletes the plan before the outcome. So a process that creates the outcome a second time finds no plan, and publishes nothing.
+An abandonment deletes the record of the pin, `incomplete/pin<pin id>.json`, before the outcome. So a process that creates the outcome a second time finds no record, and publishes nothing.
 
 The outcome of an abandonment is an empty object. It was a JSON document at first, and an independent tester showed that `--abandon` then failed on a volume that the backup had filled, and kept the pin.
 A store that refuses even an empty object still needs some space first, but the pin is released.
 
-A running process looks for the abandonment every 2 s. It then deletes the segments that have its own token, which it may have stored after the other's listing.
+A running process looks for the abandonment every 2 s. It then deletes its own segments, which it may have stored after the other's listing.
 An independent tester made such a segment of changes arrive in a later, complete backup, whose restore then failed: on a slow link the process had skipped its deletion. It now reads again with more time,
-and a restore ignores last segments of another backup (`ChangeLogTest.ignoresALateSegmentOfAnAbandonedBackup`). A later continuous backup that reaches such a segment still exits.
+and a restore ignores last segments of another backup (`ChangeLogTest.ignoresALateSegmentOfAnAbandonedBackup`). In format 2, a later continuous backup that reaches such a segment still exits.
 
 `BackupRaceTest` runs up to two backups and two abandonments in random orders of their store calls, with crashes and lost replies.
 
-## What remains
+## Delayed requests
 
-Segment names repeat in a later backup of the same location. A deletion that is delayed across a second abandonment and a whole new backup would hit that backup. Each deletion therefore follows a check of the plan
-by less than 0.5 s, or the time that a slow store needs. Only a pause between that clock reading and the request, or a request delayed in the network, is left. Names with the pin id would close it, but change the format of backups.
+A request that timed out can still take effect, at any later time. In format 2, all backups of a location share most names, and a [delayed deletion hit a later one](bugs/delayed-deletion-damaged-later-backup.md).
+The first remedy checked the plan less than 0.5 s before each deletion, which covers a paused process but not the network. Format 3 gives each object that decides anything a name with the pin id.
+
+| Delayed request | Before | Now |
+|---|---|---|
+| Deletion of a segment | A complete backup lacked it | The name belongs to an abandoned backup |
+| Write of a segment | The later backup could not continue | It is ignored, and the completion or an `--abandon` deletes it |
+| Write of a machine's record | That machine was refused | It has the prefix too |
+| Deletion of `plan.json` | The later backup counted as abandoned. One process could delete its segments while another published the manifest | Running processes continue. A new one asks for `--abandon` |
+| Write of `plan.json` | A paused process of the abandoned backup could publish a manifest without segments | `--resume` finds no record of the pin, and asks for `--abandon` |
+| Write of the pin's record | No effect | It would revive the backup. So a pin id is used only if its record was stored by a single request |
+| Write or deletion of an outcome | No effect | The same. An abandonment's late write abandons the backup that it was sent for |
+| Write of `manifest.json` | No effect, because no command deletes it | The same |
+
+| Rejected | Why |
+|---|---|
+| A permanent tombstone for each abandoned backup | `--abandon` must leave an empty location |
+| A plan with a unique name | Two processes that start at once, such as a continuous backup and its standby, need one name to select a plan |
+| A conditional deletion by ETag | A directory has none |
+| Checking the segments again before the manifest | Delayed writes can restore them, and a delayed deletion can follow |
+
+If every write could be duplicated, no protocol that leaves an empty location would be safe: the duplicates rebuild the state from before the abandonment, and a paused process completes it.
+Hence the single request, with the SDK's retries disabled for it. An HTTP proxy that repeats that request by itself is outside this argument.
+
+`BackupRaceTest` also delivers copies of all other requests at random steps of up to three backups and two abandonments.
+
+Until the finalization, backups keep format 2, because a rollback to 0.3.0 must be able to restore them. They keep the check of 0.5 s, and the first two rows of the table. No naming is both unique and readable by that release.
 
 ## The bucket
 

@@ -3,7 +3,6 @@ package io.intervalkv.backup;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.DatabaseUnavailableException;
-import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.SnapshotTransaction;
@@ -53,10 +52,8 @@ public final class Backup {
     this.pageReader = new PageReader(database, snapshot, key -> !WriteJob.isJobKey(key), settings);
     this.renewal = new PinRenewal(snapshot, pinDuration, settings.log());
     this.settings = settings;
-    for (String cursor : plan.cursors()) {
-      shards.add(
-          new ShardBackup(
-              store, shards.size(), plan.snapshotToken(), EnumerationCursor.parse(cursor)));
+    for (int fileIndex = 0; fileIndex < plan.cursors().size(); fileIndex++) {
+      shards.add(new ShardBackup(store, fileIndex, plan));
     }
   }
 
@@ -97,6 +94,10 @@ public final class Backup {
             ? selectPlan(database, store, pinDuration, prePinTask, settings)
             : joinPlan(database, store, settings);
     return new Backup(database, store, plan, pinDuration, settings);
+  }
+
+  BackupPlan getPlan() {
+    return plan;
   }
 
   SnapshotToken getToken() {
@@ -156,7 +157,7 @@ public final class Backup {
     for (SnapshotToken token : BackupPlan.listPins(store, store.listObjects().keySet())) {
       SnapshotPins.releasePin(database, token, log);
     }
-    deleteWorkObjects(store);
+    deleteUnusedObjects(store);
   }
 
   /**
@@ -179,6 +180,8 @@ public final class Backup {
   void discardIfAbandoned(Exception failure) {
     try {
       if (BackupAbandonment.tryDeleteLateSegments(store, plan)) {
+        // The abandonment may have preceded the request for the pin.
+        SnapshotPins.releasePin(database, getToken(), settings.log());
         throw createAbandonedFailure();
       }
     } catch (IOException | MalformedDataException exception) {
@@ -223,7 +226,8 @@ public final class Backup {
     if (!names.stream().allMatch(Backup::isWorkObject)) {
       throw new TransferException(
           store.getLocation()
-              + (names.stream().anyMatch(name -> isWorkObject(name) || isSegment(name))
+              + (names.stream()
+                      .anyMatch(name -> isWorkObject(name) || SegmentNames.isSegmentName(name))
                   ? " has an incomplete backup that cannot be continued; discard it with --abandon"
                   : " is not empty"));
     }
@@ -240,7 +244,7 @@ public final class Backup {
     BackupPlan plan = waitForPlan(store, settings);
     long ageMicros =
         start.getVersion().orElseThrow() - SnapshotToken.parse(plan.snapshotToken()).version();
-    boolean isFirstJoin = BackupPlan.recordMachine(store, settings.machine());
+    boolean isFirstJoin = plan.recordMachine(store, settings.machine());
     if (!settings.isResumeAllowed()
         && (!isFirstJoin || ageMicros > TimeUnit.MICROSECONDS.convert(settings.retryTimeout()))) {
       throw TransferException.createUnfinishedRefusal(
@@ -295,10 +299,11 @@ public final class Backup {
   private void writeManifest() throws IOException {
     Instant time = VersionTimes.convertToTime(getToken().version());
     List<FileSummary> files = shards.stream().map(ShardBackup::getSummary).toList();
-    Manifest manifest = new Manifest(plan.snapshotToken(), time.toString(), files);
+    Manifest manifest =
+        new Manifest(plan.snapshotToken(), time.toString(), plan.segmentPrefix(), files);
     // An operator, or --abandon of an earlier release, may have deleted stored segments.
     var _ = SegmentReader.openFiles(store, manifest);
-    BackupOutcome.decideOutcome(store, plan, new BackupOutcome(manifest));
+    BackupOutcome.decideOutcome(store, plan.getPinId(), new BackupOutcome(manifest));
   }
 
   private void waitForManifest() throws IOException, InterruptedException {
@@ -379,18 +384,22 @@ public final class Backup {
     return shards.stream().filter(shard -> !shard.isComplete()).count() + " shard ranges remain";
   }
 
-  /** Deletes the plan last, so that {@code --resume} can finish this step too. */
-  static void deleteWorkObjects(ObjectStore store) throws IOException {
-    for (String name : store.listObjects().keySet()) {
-      if (isWorkObject(name) && !name.equals(BackupPlan.OBJECT_NAME)) {
+  /**
+   * Deletes the work objects beside a manifest, and the segments of other backups. The plan is
+   * last, so that {@code --resume} can finish this step too.
+   */
+  static void deleteUnusedObjects(ObjectStore store) throws IOException {
+    // No other backup that has an object in this listing can complete after that manifest.
+    Set<String> names = store.listObjects().keySet();
+    SegmentNames usedNames = Manifest.readManifest(store).getSegmentNames();
+    for (String name : names) {
+      if (SegmentNames.isSegmentName(name)
+          ? !usedNames.containsName(name)
+          : isWorkObject(name) && !name.equals(BackupPlan.OBJECT_NAME)) {
         store.deleteObject(name);
       }
     }
     store.deleteObject(BackupPlan.OBJECT_NAME);
-  }
-
-  static boolean isSegment(String name) {
-    return Manifest.isSegmentName(name) || ChangeLog.isSegmentName(name);
   }
 
   static boolean isWorkObject(String name) {

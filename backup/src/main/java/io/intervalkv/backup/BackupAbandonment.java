@@ -4,20 +4,27 @@ import io.intervalkv.client.Database;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Deletes an incomplete backup, beside processes that write, complete or also delete it. */
 final class BackupAbandonment {
   /** Less than a new process needs to start and complete another backup in the same location. */
   private static final long MAX_READ_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final Pattern WORK_NAME_PATTERN =
+      Pattern.compile(ObjectStore.WORK_PREFIX + "(?:pin|outcome)(?<pinId>-?\\d{1,19})\\.json");
 
   private final ObjectStore store;
 
@@ -36,28 +43,61 @@ final class BackupAbandonment {
   static void abandonBackup(Supplier<Database> connector, ObjectStore store, Consumer<String> log)
       throws IOException {
     BackupAbandonment abandonment = new BackupAbandonment(store);
-    if (abandonment.plan.isPresent()) {
+    Optional<SnapshotToken> planToken =
+        abandonment.plan.map(plan -> SnapshotToken.parse(plan.snapshotToken()));
+    if (planToken.isPresent()) {
       try {
-        BackupOutcome.decideOutcome(store, abandonment.plan.get(), BackupOutcome.ABANDONED);
-      } catch (IOException exception) {
+        BackupOutcome.decideOutcome(store, planToken.get().pinId(), BackupOutcome.ABANDONED);
+      } finally {
         // A store that refuses even an empty object must not also fill the nodes' disks.
-        SnapshotPins.releasePin(
-            connector, SnapshotToken.parse(abandonment.plan.get().snapshotToken()), log);
-        throw exception;
+        SnapshotPins.releasePin(connector, planToken.get(), log);
       }
     }
-    Set<String> names = store.listObjects().keySet();
-    List<SnapshotToken> tokens = BackupPlan.listPins(store, names);
+    Set<String> names = new TreeSet<>(store.listObjects().keySet());
+    List<SnapshotToken> tokens = new ArrayList<>(BackupPlan.listPins(store, names));
+    tokens.removeIf(token -> abandonment.isPlanPin(token.pinId()));
     boolean isComplete = abandonment.hasManifest();
     if (!isComplete) {
       abandonment.checkOwnership();
     }
     tokens.forEach(token -> SnapshotPins.releasePin(connector, token, log));
-    if (isComplete) {
-      Backup.deleteWorkObjects(store);
+    if (isComplete || !abandonment.tryAbandonListedBackups(names)) {
+      Backup.deleteUnusedObjects(store);
       throw abandonment.createCompleteRefusal();
     }
     abandonment.deleteObjects(names);
+  }
+
+  private boolean isPlanPin(long pinId) {
+    return plan.isPresent() && plan.get().getPinId() == pinId;
+  }
+
+  /**
+   * Abandons each other backup that has an object in {@code names}, such as one whose plan a
+   * delayed request has deleted, and adds its pin record and outcome to {@code names}. Returns
+   * false if a backup has completed first.
+   */
+  private boolean tryAbandonListedBackups(Set<String> names) throws IOException {
+    for (long pinId :
+        names.stream()
+            .flatMapToLong(name -> findPinId(name).stream())
+            .distinct()
+            .sorted()
+            .toArray()) {
+      if (!isPlanPin(pinId)) {
+        BackupOutcome.decideOutcome(store, pinId, BackupOutcome.ABANDONED);
+        names.add(BackupPlan.formatPinRecordName(pinId));
+        names.add(BackupOutcome.formatName(pinId));
+      }
+    }
+    return !hasManifest();
+  }
+
+  private static OptionalLong findPinId(String name) {
+    Matcher matcher = WORK_NAME_PATTERN.matcher(name);
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(matcher.group("pinId")))
+        : SegmentNames.findPinId(name);
   }
 
   /**
@@ -73,7 +113,7 @@ final class BackupAbandonment {
     for (Map.Entry<String, Long> object : sizesByName.entrySet()) {
       String name = object.getKey();
       try {
-        if (Backup.isSegment(name) && isOwnSegment(store, plan, name, object.getValue())) {
+        if (isOwnSegment(store, plan, name, object.getValue())) {
           store.deleteObject(name);
         }
       } catch (IOException | MalformedDataException exception) {
@@ -86,9 +126,16 @@ final class BackupAbandonment {
     return true;
   }
 
-  /** Repeats a read that a pause may have outdated, with more time for a slow store. */
+  /**
+   * In format 2, only the content of a segment shows its backup. This repeats a read that a pause
+   * may have outdated, with more time for a slow store.
+   */
   private static boolean isOwnSegment(
       ObjectStore store, BackupPlan plan, String name, long sizeBytes) throws IOException {
+    boolean hasOwnName = plan.getSegmentNames().containsName(name);
+    if (!hasOwnName || plan.segmentPrefix() != null) {
+      return hasOwnName;
+    }
     for (long maxAgeNanos = MAX_READ_AGE_NANOS; ; maxAgeNanos *= 2) {
       long readNanos = System.nanoTime();
       String token = BlockFormat.readTrailer(store, name, sizeBytes).trailer().snapshotToken();
@@ -98,7 +145,7 @@ final class BackupAbandonment {
     }
   }
 
-  /** No process can complete a backup whose plan is damaged. */
+  /** The listing also shows the backup of a damaged plan. */
   private static Optional<BackupPlan> findUndamagedPlan(ObjectStore store) throws IOException {
     try {
       return BackupPlan.findPlan(store);
@@ -110,7 +157,7 @@ final class BackupAbandonment {
   private void deleteObjects(Set<String> names) throws IOException {
     List<String> orderedNames =
         names.stream()
-            .filter(name -> Backup.isSegment(name) || Backup.isWorkObject(name))
+            .filter(name -> SegmentNames.isSegmentName(name) || Backup.isWorkObject(name))
             .sorted(
                 Comparator.comparing((String name) -> name.startsWith(BackupOutcome.NAME_PREFIX))
                     .thenComparing(BackupPlan.OBJECT_NAME::equals))
@@ -127,8 +174,9 @@ final class BackupAbandonment {
   }
 
   /**
-   * Throws if a later backup uses the location, and so the same names. That takes a second
-   * abandonment during a pause of this process, which the age of the last check reveals.
+   * Throws if a later backup uses the location, and so the name of the plan and, in format 2, those
+   * of the segments. That takes a second abandonment during a pause of this process, which the age
+   * of the last check reveals.
    */
   private void checkOwnership() throws IOException {
     for (int checkCount = 0; System.nanoTime() - checkNanos >= maxCheckAgeNanos; checkCount++) {

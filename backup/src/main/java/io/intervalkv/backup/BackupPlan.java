@@ -3,6 +3,7 @@ package io.intervalkv.backup;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.protocol.codec.FormatRange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -12,13 +13,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot of an incomplete backup, which all of its processes copy.
  *
  * @param cursors the first cursor of each file
  */
-record BackupPlan(String snapshotToken, List<String> cursors) {
+record BackupPlan(String snapshotToken, @Nullable String segmentPrefix, List<String> cursors)
+    implements JsonFiles.BackupDocument {
   static final String OBJECT_NAME = ObjectStore.WORK_PREFIX + "plan.json";
 
   private static final String PIN_PREFIX = ObjectStore.WORK_PREFIX + "pin";
@@ -28,8 +31,20 @@ record BackupPlan(String snapshotToken, List<String> cursors) {
 
   private record Checkpoint(String snapshotToken) {}
 
-  boolean isStored(ObjectStore store) throws IOException {
-    return findPlan(store).equals(Optional.of(this));
+  long getPinId() {
+    return SnapshotToken.parse(snapshotToken).pinId();
+  }
+
+  /**
+   * The record precedes all other objects of its backup, and exists until that is abandoned or a
+   * manifest exists. No delayed request can create it again.
+   */
+  static boolean hasPinRecord(ObjectStore store, long pinId) throws IOException {
+    return store.findSize(formatPinRecordName(pinId)).isPresent();
+  }
+
+  static String formatPinRecordName(long pinId) {
+    return PIN_PREFIX + pinId + ".json";
   }
 
   static Optional<BackupPlan> findPlan(ObjectStore store) throws IOException {
@@ -46,12 +61,18 @@ record BackupPlan(String snapshotToken, List<String> cursors) {
     PinnedSnapshot snapshot =
         SnapshotPins.pinSnapshot(
             database,
-            pin -> JsonFiles.createObject(store, PIN_PREFIX + pin.pinId() + ".json", pin),
+            pin ->
+                store.createObjectOnce(
+                    formatPinRecordName(pin.pinId()), JsonFiles.encodeDocument(pin)),
             pinDuration,
             settings);
+    // Until the finalization, the release to which the cluster can return must read its backups.
+    boolean hasPrefix =
+        database.getClusterMap().getFormat().activeVersion() >= FormatRange.VERSION_7;
     BackupPlan plan =
         new BackupPlan(
             snapshot.getToken().toString(),
+            hasPrefix ? SegmentNames.formatPrefix(snapshot.getToken().pinId()) : null,
             snapshot.createCursorsForAllNamespaces().stream().map(Object::toString).toList());
     if (JsonFiles.createObject(store, OBJECT_NAME, plan)) {
       return plan;
@@ -70,8 +91,9 @@ record BackupPlan(String snapshotToken, List<String> cursors) {
   }
 
   /** Returns false if a process with the same machine index has joined the backup before. */
-  static boolean recordMachine(ObjectStore store, MachineShare machine) throws IOException {
-    String name = ObjectStore.WORK_PREFIX + "machine-" + machine.machineIndex();
+  boolean recordMachine(ObjectStore store, MachineShare machine) throws IOException {
+    String name =
+        ObjectStore.WORK_PREFIX + getSegmentNames().prefix() + "machine-" + machine.machineIndex();
     byte[] nonce = UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8);
     // The store's client may have repeated its own successful request.
     return store.createObject(name, nonce)

@@ -44,7 +44,11 @@ public final class BackupReader implements AutoCloseable {
     this.settings = settings;
     this.manifest = Manifest.readManifest(source.store());
     this.files = new ArrayList<>(SegmentReader.openFiles(source.store(), manifest));
-    this.changeLog = new ChangeLog(source.store(), SnapshotToken.parse(manifest.snapshotToken()));
+    this.changeLog =
+        new ChangeLog(
+            source.store(),
+            SnapshotToken.parse(manifest.snapshotToken()),
+            manifest.getSegmentNames());
     this.point = RestorePoint.selectPoint(changeLog, source.time(), settings.log());
     this.verifiedChecksums = Stream.generate(VerifiedChecksums::new).limit(getFileCount()).toList();
   }

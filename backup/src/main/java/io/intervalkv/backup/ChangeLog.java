@@ -11,8 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -28,11 +28,10 @@ final class ChangeLog {
 
   private static final int MAX_SEGMENT_BYTES = 4 * TARGET_SEGMENT_BYTES;
   private static final int TARGET_BLOCK_BYTES = 512 << 10;
-  private static final String NAME_PREFIX = "changes-";
-  private static final String NAME_SUFFIX = ".bin";
 
   private final ObjectStore store;
   private final SnapshotToken snapshotToken;
+  private final SegmentNames segmentNames;
 
   /** The blocks of a segment that is not yet stored. Confined to one thread at a time. */
   final class SegmentWriter {
@@ -91,34 +90,28 @@ final class ChangeLog {
     /** See {@link ObjectStore#createObject}. It leaves no gap before this segment. */
     boolean storeSegment() throws IOException {
       checkPredecessor(segmentIndex);
-      return store.createObject(formatName(segmentIndex), content.toByteArray());
+      return store.createObject(
+          segmentNames.formatChangesName(segmentIndex), content.toByteArray());
     }
   }
 
-  ChangeLog(ObjectStore store, SnapshotToken snapshotToken) {
+  ChangeLog(ObjectStore store, SnapshotToken snapshotToken, SegmentNames segmentNames) {
     this.store = store;
     this.snapshotToken = snapshotToken;
-  }
-
-  static boolean isSegmentName(String name) {
-    return name.matches(NAME_PREFIX + "\\d{13}\\" + NAME_SUFFIX);
-  }
-
-  private static String formatName(long segmentIndex) {
-    return String.format(Locale.ROOT, "%s%013d%s", NAME_PREFIX, segmentIndex, NAME_SUFFIX);
+    this.segmentNames = segmentNames;
   }
 
   /**
    * Counts a missing segment too, if a later one exists. Omits the last ones if they belong to an
-   * abandoned backup, whose process can store them after this one has taken the location.
+   * abandoned backup of format 2, whose process can store them after this one has taken the names.
    */
   long countSegments() throws IOException {
     for (Map.Entry<String, Long> object :
         new TreeMap<>(store.listObjects()).descendingMap().entrySet()) {
       String name = object.getKey();
-      if (isSegmentName(name) && !belongsToOtherBackup(name, object.getValue())) {
-        return Long.parseLong(name, NAME_PREFIX.length(), name.length() - NAME_SUFFIX.length(), 10)
-            + 1;
+      OptionalLong segmentIndex = segmentNames.findChangesIndex(name);
+      if (segmentIndex.isPresent() && !belongsToOtherBackup(name, object.getValue())) {
+        return segmentIndex.getAsLong() + 1;
       }
     }
     return 0;
@@ -142,10 +135,10 @@ final class ChangeLog {
     // A listing beside another writer can miss a segment that precedes one which it has.
     Set<String> names = store.listObjects().keySet();
     for (long index = 0; index < segmentCount; index++) {
-      if (!names.contains(formatName(index))) {
+      if (!names.contains(segmentNames.formatChangesName(index))) {
         throw new TransferException(
             "the backup cannot continue: %s is missing. It keeps the times before that segment; start another one in an empty location"
-                .formatted(store.describeObject(formatName(index))));
+                .formatted(store.describeObject(segmentNames.formatChangesName(index))));
       }
     }
     return segmentCount;
@@ -156,7 +149,7 @@ final class ChangeLog {
    * and a {@link TransferException} if it lacks the segment that precedes {@code segmentIndex}.
    */
   private void checkPredecessor(long segmentIndex) throws IOException {
-    if (store.findSize(BackupPlan.OBJECT_NAME).isEmpty()
+    if (!BackupPlan.hasPinRecord(store, snapshotToken.pinId())
         && store.findSize(Manifest.OBJECT_NAME).isEmpty()) {
       throw new IOException(store.getLocation() + " no longer holds the backup");
     }
@@ -168,7 +161,7 @@ final class ChangeLog {
   /** Returns the first index from {@code segmentIndex} on that has no segment. */
   long findEnd(long segmentIndex) throws IOException {
     long index = segmentIndex;
-    while (store.findSize(formatName(index)).isPresent()) {
+    while (store.findSize(segmentNames.formatChangesName(index)).isPresent()) {
       index++;
     }
     return index;
@@ -180,7 +173,7 @@ final class ChangeLog {
 
   /** Returns the cursor after the changes of a segment. */
   FeedCursor readCursor(long segmentIndex) throws IOException {
-    String name = formatName(segmentIndex);
+    String name = segmentNames.formatChangesName(segmentIndex);
     try {
       BlockFormat.Trailer trailer = BlockFormat.readTrailer(store, name, readSize(name)).trailer();
       if (!trailer.snapshotToken().equals(snapshotToken.toString())) {
@@ -230,7 +223,7 @@ final class ChangeLog {
    * Checks a segment, passes the changes of each block to {@code visitor}, and returns its size.
    */
   int visitChanges(long segmentIndex, Consumer<List<Change>> visitor) throws IOException {
-    String name = formatName(segmentIndex);
+    String name = segmentNames.formatChangesName(segmentIndex);
     long sizeBytes = readSize(name);
     try {
       if (sizeBytes > MAX_SEGMENT_BYTES) {
@@ -250,7 +243,8 @@ final class ChangeLog {
   private long computeInitialChecksum(long segmentIndex) {
     return Integer.toUnsignedLong(
         CrcSuffix.computeChecksum(
-            (snapshotToken + formatName(segmentIndex)).getBytes(StandardCharsets.UTF_8)));
+            (snapshotToken + segmentNames.formatChangesName(segmentIndex))
+                .getBytes(StandardCharsets.UTF_8)));
   }
 
   private long readSize(String name) throws IOException {

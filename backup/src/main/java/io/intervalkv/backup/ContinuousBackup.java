@@ -83,10 +83,9 @@ public final class ContinuousBackup {
   public void runBackup(Duration pinDuration) throws IOException, InterruptedException {
     Backup backup = startSnapshot(pinDuration);
     try (WorkerPool pool = new WorkerPool(2)) {
-      SnapshotToken token =
-          backup != null
-              ? backup.getToken()
-              : SnapshotToken.parse(Manifest.readManifest(store).snapshotToken());
+      JsonFiles.BackupDocument document =
+          backup != null ? backup.getPlan() : Manifest.readManifest(store);
+      SnapshotToken token = SnapshotToken.parse(document.snapshotToken());
       if (token.clusterId() != database.getClusterMap().getClusterId()) {
         throw new TransferException(store.getLocation() + " holds a backup of another cluster");
       }
@@ -95,6 +94,7 @@ public final class ContinuousBackup {
       }
       copyChanges(
           token,
+          new ChangeLog(store, token, document.getSegmentNames()),
           backup == null
               ? CompletableFuture.completedFuture(token)
               : pool.submitCall(backup::completeBackupWithRetries),
@@ -156,9 +156,9 @@ public final class ContinuousBackup {
   }
 
   /** Reads each segment while {@code pool} stores the previous one. */
-  private void copyChanges(SnapshotToken token, Future<?> snapshotCopy, WorkerPool pool)
+  private void copyChanges(
+      SnapshotToken token, ChangeLog log, Future<?> snapshotCopy, WorkerPool pool)
       throws IOException, InterruptedException {
-    ChangeLog log = new ChangeLog(store, token);
     long segmentIndex = log.countConsecutiveSegments();
     FeedCursor cursor =
         segmentIndex > 0

@@ -134,7 +134,14 @@ public final class Export {
         .ifPresent(
             pin -> SnapshotPins.releasePin(database, pin.createReleaseToken(), settings.log()));
     PinnedSnapshot snapshot =
-        SnapshotPins.pinSnapshot(database, workDirectory::writeRequestedPin, pinDuration, settings);
+        SnapshotPins.pinSnapshot(
+            database,
+            pin -> {
+              workDirectory.writeRequestedPin(pin);
+              return true;
+            },
+            pinDuration,
+            settings);
     try {
       Stream<EnumerationCursor> cursors =
           namespaces.isEmpty()

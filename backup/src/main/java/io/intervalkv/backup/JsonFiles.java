@@ -27,7 +27,22 @@ final class JsonFiles {
   /** Version 1 differs only in the backups that it describes: their files have one segment. */
   private static final int FORMAT_VERSION = 2;
 
+  /** Only a document with a segment prefix has this version, which release 0.3.0 refuses. */
+  private static final int PREFIX_FORMAT_VERSION = 3;
+
   private static final int MAX_DOCUMENT_BYTES = 64 << 20;
+
+  /** A document that determines the names of a backup's segments. */
+  interface BackupDocument {
+    String snapshotToken();
+
+    /** Null in formats 1 and 2, whose documents lack the field. */
+    @Nullable String segmentPrefix();
+
+    default SegmentNames getSegmentNames() {
+      return new SegmentNames(Objects.requireNonNullElse(segmentPrefix(), ""));
+    }
+  }
 
   private record Envelope(
       @Nullable Integer formatVersion, @Nullable Long checksum, @Nullable JsonElement content) {}
@@ -69,9 +84,10 @@ final class JsonFiles {
     return Optional.of(decodeDocument(store.describeObject(name), bytes, type));
   }
 
-  private static byte[] encodeDocument(Record content) {
+  static byte[] encodeDocument(Record content) {
+    int formatVersion = hasSegmentPrefix(content) ? PREFIX_FORMAT_VERSION : FORMAT_VERSION;
     JsonElement tree = GSON.toJsonTree(content);
-    return (GSON.toJson(new Envelope(FORMAT_VERSION, computeChecksum(tree), tree)) + "\n")
+    return (GSON.toJson(new Envelope(formatVersion, computeChecksum(tree), tree)) + "\n")
         .getBytes(StandardCharsets.UTF_8);
   }
 
@@ -86,16 +102,26 @@ final class JsonFiles {
     if (envelope == null || envelope.formatVersion() == null) {
       throw new TransferException(file + " is damaged: it has no format_version");
     }
-    if (envelope.formatVersion() < 1 || envelope.formatVersion() > FORMAT_VERSION) {
+    if (envelope.formatVersion() < 1 || envelope.formatVersion() > PREFIX_FORMAT_VERSION) {
       throw new TransferException(
           "%s has format_version=%d, but this build reads only 1 to %d"
-              .formatted(file, envelope.formatVersion(), FORMAT_VERSION));
+              .formatted(file, envelope.formatVersion(), PREFIX_FORMAT_VERSION));
     }
     if (envelope.content() == null
         || !Objects.equals(envelope.checksum(), computeChecksum(envelope.content()))) {
       throw new TransferException(file + " is damaged: its checksum does not match");
     }
-    return GSON.fromJson(envelope.content(), type);
+    T content = GSON.fromJson(envelope.content(), type);
+    if (hasSegmentPrefix(content) != (envelope.formatVersion() == PREFIX_FORMAT_VERSION)) {
+      throw new TransferException(
+          "%s is damaged: its content does not have format_version=%d"
+              .formatted(file, envelope.formatVersion()));
+    }
+    return content;
+  }
+
+  private static boolean hasSegmentPrefix(Record content) {
+    return content instanceof BackupDocument document && document.segmentPrefix() != null;
   }
 
   /** Covers the compact form, so indentation and line endings do not matter. */

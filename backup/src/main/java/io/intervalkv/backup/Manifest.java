@@ -3,8 +3,8 @@ package io.intervalkv.backup;
 import io.intervalkv.client.SnapshotToken;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the files of a backup. It is written last, so a backup without it is incomplete.
@@ -12,18 +12,13 @@ import java.util.Optional;
  * @param snapshotTime the snapshot's version as a time, for operators
  * @param files the summary of each file, by its index
  */
-record Manifest(String snapshotToken, String snapshotTime, List<FileSummary> files) {
+record Manifest(
+    String snapshotToken,
+    String snapshotTime,
+    @Nullable String segmentPrefix,
+    List<FileSummary> files)
+    implements JsonFiles.BackupDocument {
   static final String OBJECT_NAME = "manifest.json";
-
-  /** Returns the name of the object that has the bytes of a file from {@code offset}. */
-  static String formatSegmentName(int fileIndex, long offset) {
-    String suffix = offset == 0 ? "" : String.format(Locale.ROOT, "-%013d", offset);
-    return String.format(Locale.ROOT, "rows-%05d%s.bin", fileIndex, suffix);
-  }
-
-  static boolean isSegmentName(String name) {
-    return name.matches("rows-\\d+(-\\d+)?\\.bin");
-  }
 
   static Manifest readManifest(ObjectStore store) throws IOException {
     Optional<Manifest> manifest = JsonFiles.findObject(store, OBJECT_NAME, Manifest.class);

@@ -52,6 +52,14 @@ public interface ObjectStore extends AutoCloseable {
     return createObject(name, content, content.length);
   }
 
+  /**
+   * Like {@link #createObject}, but also returns false if the request had to be repeated. After
+   * true, no copy of it is in flight, which could create the object again after its deletion.
+   */
+  default boolean createObjectOnce(String name, byte[] content) throws IOException {
+    return createObject(name, content);
+  }
+
   /** Has no effect if the object does not exist. */
   void deleteObject(String name) throws IOException;
 

@@ -12,9 +12,14 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -40,6 +45,11 @@ final class S3Store implements ObjectStore {
 
   /** The completion of another process deletes all work objects, and so can disturb one probe. */
   private static final int MAX_PROBE_COUNT = 3;
+
+  private static final SdkPlugin NO_RETRY_PLUGIN =
+      client ->
+          client.overrideConfiguration(
+              configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()));
 
   private final S3Client client;
   private final S3Requests requests;
@@ -186,6 +196,22 @@ final class S3Store implements ObjectStore {
     return putObject(name, content, length);
   }
 
+  @Override
+  public boolean createObjectOnce(String name, byte[] content) throws IOException {
+    checkServer();
+    AtomicInteger requestCount = new AtomicInteger();
+    boolean isCreated =
+        putObject(
+            name,
+            content,
+            content.length,
+            configuration -> {
+              requestCount.incrementAndGet();
+              configuration.addPlugin(NO_RETRY_PLUGIN);
+            });
+    return isCreated && requestCount.get() == 1;
+  }
+
   /** Before the first write, checks what the atomicity of a backup requires of the server. */
   private synchronized void checkServer() throws IOException {
     for (int probeCount = 1; !isServerChecked; probeCount++) {
@@ -208,6 +234,18 @@ final class S3Store implements ObjectStore {
   }
 
   private boolean putObject(String name, byte[] content, int length) throws IOException {
+    return putObject(name, content, length, _ -> {});
+  }
+
+  /**
+   * @param configurer runs before each call of the SDK
+   */
+  private boolean putObject(
+      String name,
+      byte[] content,
+      int length,
+      Consumer<AwsRequestOverrideConfiguration.Builder> configurer)
+      throws IOException {
     // A bucket with a default Object Lock retention requires a checksum. All servers accept this
     // one.
     String md5 =
@@ -218,7 +256,12 @@ final class S3Store implements ObjectStore {
           try {
             client.putObject(
                 request ->
-                    request.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5),
+                    request
+                        .bucket(bucket)
+                        .key(prefix + name)
+                        .ifNoneMatch("*")
+                        .contentMD5(md5)
+                        .overrideConfiguration(configurer),
                 RequestBody.fromContentProvider(
                     () ->
                         new ProgressStream(

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 /** Reads and checks the blocks of one file of a backup, across its segments. */
 final class SegmentReader implements RowFile {
   private final ObjectStore store;
+  private final SegmentNames names;
   private final int fileIndex;
   private final FileSummary summary;
 
@@ -21,13 +22,14 @@ final class SegmentReader implements RowFile {
 
   /** Throws if a segment is missing or has a wrong size. */
   private SegmentReader(
-      ObjectStore store, int fileIndex, FileSummary summary, Map<String, Long> sizesByName) {
+      ObjectStore store, Manifest manifest, int fileIndex, Map<String, Long> sizesByName) {
     this.store = store;
+    this.names = manifest.getSegmentNames();
     this.fileIndex = fileIndex;
-    this.summary = summary;
+    this.summary = manifest.files().get(fileIndex);
     long offset = 0;
     do {
-      Long size = sizesByName.get(Manifest.formatSegmentName(fileIndex, offset));
+      Long size = sizesByName.get(names.formatRowsName(fileIndex, offset));
       if (size == null) {
         throw new TransferException(
             describeSegment(offset)
@@ -51,8 +53,7 @@ final class SegmentReader implements RowFile {
   static List<SegmentReader> openFiles(ObjectStore store, Manifest manifest) throws IOException {
     Map<String, Long> sizesByName = store.listObjects();
     return IntStream.range(0, manifest.files().size())
-        .mapToObj(
-            index -> new SegmentReader(store, index, manifest.files().get(index), sizesByName))
+        .mapToObj(index -> new SegmentReader(store, manifest, index, sizesByName))
         .toList();
   }
 
@@ -105,7 +106,7 @@ final class SegmentReader implements RowFile {
 
   private ByteBuffer readBytes(long offset, int length) throws IOException {
     long segmentStart = findSegmentStart(offset);
-    String name = Manifest.formatSegmentName(fileIndex, segmentStart);
+    String name = names.formatRowsName(fileIndex, segmentStart);
     byte[] bytes = store.readRange(name, offset - segmentStart, length);
     if (bytes.length != length) {
       throw TransferException.createChangedInput(store.describeObject(name));
@@ -118,6 +119,6 @@ final class SegmentReader implements RowFile {
   }
 
   private String describeSegment(long startOffset) {
-    return store.describeObject(Manifest.formatSegmentName(fileIndex, startOffset));
+    return store.describeObject(names.formatRowsName(fileIndex, startOffset));
   }
 }

@@ -24,16 +24,18 @@ final class ShardBackup {
   private final ObjectStore store;
   private final int fileIndex;
   private final String snapshotToken;
+  private final SegmentNames names;
   private FileSummary summary = FileSummary.EMPTY;
 
   /** Null once all rows are stored. */
   private volatile @Nullable EnumerationCursor cursor;
 
-  ShardBackup(ObjectStore store, int fileIndex, String snapshotToken, EnumerationCursor cursor) {
+  ShardBackup(ObjectStore store, int fileIndex, BackupPlan plan) {
     this.store = store;
     this.fileIndex = fileIndex;
-    this.snapshotToken = snapshotToken;
-    this.cursor = cursor;
+    this.snapshotToken = plan.snapshotToken();
+    this.names = plan.getSegmentNames();
+    this.cursor = EnumerationCursor.parse(plan.cursors().get(fileIndex));
   }
 
   int getFileIndex() {
@@ -54,7 +56,7 @@ final class ShardBackup {
     long endOffset = summary.byteCount();
     for (Long size;
         endOffset > lastOffset
-            && (size = sizesByName.get(Manifest.formatSegmentName(fileIndex, endOffset))) != null;
+            && (size = sizesByName.get(names.formatRowsName(fileIndex, endOffset))) != null;
         endOffset += size) {
       lastOffset = endOffset;
     }
@@ -93,7 +95,7 @@ final class ShardBackup {
             checksum);
     content.writeRawBytes(trailer.bytes(), 0, trailer.bytes().length);
 
-    String name = Manifest.formatSegmentName(fileIndex, summary.byteCount());
+    String name = names.formatRowsName(fileIndex, summary.byteCount());
     if (store.createObject(name, content.getBuffer(), content.getSize())) {
       summary =
           new FileSummary(rowCount, summary.byteCount() + content.getSize(), trailer.checksum());
@@ -106,7 +108,7 @@ final class ShardBackup {
   }
 
   private void adoptSegment(long offset, long sizeBytes) throws IOException {
-    String name = Manifest.formatSegmentName(fileIndex, offset);
+    String name = names.formatRowsName(fileIndex, offset);
     try {
       BlockFormat.StoredTrailer stored = BlockFormat.readTrailer(store, name, sizeBytes);
       BlockFormat.Trailer trailer = stored.trailer();

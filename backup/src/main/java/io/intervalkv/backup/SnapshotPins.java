@@ -22,7 +22,8 @@ final class SnapshotPins {
   }
 
   interface PinWriter {
-    void writeRequestedPin(RequestedPin pin) throws IOException;
+    /** Returns false if {@code pin} must not be used. */
+    boolean tryWriteRequestedPin(RequestedPin pin) throws IOException;
   }
 
   private SnapshotPins() {}
@@ -50,9 +51,12 @@ final class SnapshotPins {
   /** Each call uses a new id, because the removal after a failed call may still be in flight. */
   private static PinnedSnapshot requestPin(
       Database database, PinWriter writer, Duration pinDuration) {
-    long pinId = ToolAccess.getAccess(database).createPinId();
+    long clusterId = database.getClusterMap().getClusterId();
+    long pinId;
     try {
-      writer.writeRequestedPin(new RequestedPin(database.getClusterMap().getClusterId(), pinId));
+      do {
+        pinId = ToolAccess.getAccess(database).createPinId();
+      } while (!writer.tryWriteRequestedPin(new RequestedPin(clusterId, pinId)));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BackupFormatTest {
   private static final TransferSettings SETTINGS = TestData.createSettings(_ -> {});
   private static final SnapshotToken TOKEN = new SnapshotToken(1, 2, 3);
+  private static final SegmentNames NAMES = new SegmentNames("");
 
   @TempDir Path directory;
 
@@ -104,14 +105,14 @@ class BackupFormatTest {
   void refusesUnknownFormatVersion() throws IOException {
     Path file = directory.resolve(Manifest.OBJECT_NAME);
     Files.writeString(
-        file, Files.readString(file).replace("\"format_version\": 2", "\"format_version\": 3"));
+        file, Files.readString(file).replace("\"format_version\": 2", "\"format_version\": 4"));
 
-    assertRefused("format_version=3");
+    assertRefused("format_version=4");
   }
 
   @Test
   void namesAMissingOrDamagedLaterSegment() throws IOException {
-    String name = Manifest.formatSegmentName(0, Files.size(directory.resolve("rows-00000.bin")));
+    String name = NAMES.formatRowsName(0, Files.size(directory.resolve("rows-00000.bin")));
     detectsEachChangedByteAndEachTruncation(name);
     Files.delete(directory.resolve(name));
     assertRefused(name + " is missing");
@@ -167,11 +168,11 @@ class BackupFormatTest {
       content.writeBytes(trailer.bytes());
       checksum = trailer.checksum();
       Files.write(
-          directory.resolve(Manifest.formatSegmentName(fileIndex, firstSegmentBytes)),
+          directory.resolve(NAMES.formatRowsName(fileIndex, firstSegmentBytes)),
           Arrays.copyOfRange(content.toByteArray(), firstSegmentBytes, content.size()));
     }
     Files.write(
-        directory.resolve(Manifest.formatSegmentName(fileIndex, 0)),
+        directory.resolve(NAMES.formatRowsName(fileIndex, 0)),
         Arrays.copyOf(content.toByteArray(), firstSegmentBytes));
     return new FileSummary(rowCount, content.size(), checksum);
   }
@@ -180,6 +181,6 @@ class BackupFormatTest {
     JsonFiles.writeFile(
         directory.resolve(Manifest.OBJECT_NAME),
         directory.resolve("temporary"),
-        new Manifest(TOKEN.toString(), "time", List.of(files)));
+        new Manifest(TOKEN.toString(), "time", null, List.of(files)));
   }
 }

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.FormatState;
+import io.intervalkv.protocol.codec.FormatRange;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +27,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +78,19 @@ class BackupRaceTest extends ClusterFixture {
   }
 
   @Test
+  void keepsEachCompleteBackupBesideDelayedCopiesOfRequests() throws Exception {
+    int completeCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try {
+        completeCount += runRaceWithDelayedRequests(new SplittableRandom(seed)) ? 1 : 0;
+      } catch (AssertionError | TransferException failure) {
+        throw new AssertionError("seed=" + seed, failure);
+      }
+    }
+    assertThat(completeCount).isBetween(1, SEED_COUNT - 1);
+  }
+
+  @Test
   void completesNoBackupAfterTheListingOfAnAbandonment() throws Exception {
     ObjectStore store = new MemoryStore();
     Backup backup = Backup.startBackup(database, store, TIMEOUT, () -> {}, SERIAL);
@@ -87,12 +105,14 @@ class BackupRaceTest extends ClusterFixture {
     assertThat(store.listObjects()).isEmpty();
   }
 
-  @Test
-  void deletesNoSegmentOfALaterBackupAfterAPause() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesNoSegmentOfALaterBackupAfterAPause(boolean isFinalized) throws Exception {
+    Database session = isFinalized ? database : createUnfinalizedSession();
     ObjectStore store = new MemoryStore();
-    BackupPlan.createPlan(database, store, TIMEOUT, SERIAL);
+    BackupPlan plan = BackupPlan.createPlan(session, store, TIMEOUT, SERIAL);
     for (int fileIndex = 0; fileIndex < 3; fileIndex++) {
-      store.createObject(Manifest.formatSegmentName(fileIndex, 0), new byte[1]);
+      store.createObject(plan.getSegmentNames().formatRowsName(fileIndex, 0), new byte[1]);
     }
     ObjectStore pausedStore =
         observeStore(
@@ -102,7 +122,7 @@ class BackupRaceTest extends ClusterFixture {
                 assertThatCode(
                         () -> {
                           Backup.abandonBackup(() -> sharedSession, store, _ -> {});
-                          Backup.createBackup(database, store, TIMEOUT, STARTING);
+                          Backup.createBackup(session, store, TIMEOUT, STARTING);
                           Thread.sleep(1000);
                         })
                     .doesNotThrowAnyException());
@@ -113,20 +133,29 @@ class BackupRaceTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a later backup in the same location has the same segment names",
-      withExceptions = TransferException.class)
   void deletesNoSegmentOfALaterBackupWithADelayedRequest() throws Exception {
+    delayDeletionAcrossABackup(database);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "release 0.3.0 reads only the segment names that all backups share",
+      withExceptions = TransferException.class)
+  void deletesNoSegmentOfALaterBackupBeforeTheFinalization() throws Exception {
+    delayDeletionAcrossABackup(createUnfinalizedSession());
+  }
+
+  private void delayDeletionAcrossABackup(Database session) throws Exception {
     ObjectStore store = new MemoryStore();
-    BackupPlan.createPlan(database, store, TIMEOUT, SERIAL);
-    store.createObject(Manifest.formatSegmentName(0, 0), new byte[1]);
+    BackupPlan plan = BackupPlan.createPlan(session, store, TIMEOUT, SERIAL);
+    store.createObject(plan.getSegmentNames().formatRowsName(0, 0), new byte[1]);
     List<String> delayedNames = new ArrayList<>();
     ObjectStore slowStore =
         createProxy(
             ObjectStore.class,
             (method, arguments) -> {
               if (method.getName().equals("deleteObject")
-                  && Backup.isSegment((String) arguments[0])) {
+                  && SegmentNames.isSegmentName((String) arguments[0])) {
                 delayedNames.add((String) arguments[0]);
                 throw new InvocationTargetException(new IOException("no reply"));
               }
@@ -135,7 +164,7 @@ class BackupRaceTest extends ClusterFixture {
     assertThatThrownBy(() -> Backup.abandonBackup(() -> sharedSession, slowStore, _ -> {}))
         .hasMessageContaining("repeat the command");
     Backup.abandonBackup(() -> sharedSession, store, _ -> {});
-    Backup.createBackup(database, store, TIMEOUT, STARTING);
+    Backup.createBackup(session, store, TIMEOUT, STARTING);
 
     store.deleteObject(delayedNames.getFirst());
 
@@ -144,10 +173,77 @@ class BackupRaceTest extends ClusterFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void completesABackupBesideTheDelayedRequestsOfAnEarlierOne(boolean isDeletion) throws Exception {
+    ObjectStore store = new MemoryStore();
+    DelayedRequests requests = new DelayedRequests(store);
+    requests.recordAbandonedBackup(database, sharedSession);
+    Backup backup = Backup.startBackup(database, store, TIMEOUT, () -> {}, SERIAL);
+
+    requests.deliverRequests(isDeletion);
+
+    assertThat(backup.getPlan().recordMachine(store, new MachineShare(2, 1))).isTrue();
+    assertThat(backup.completeBackup().rowCount()).isEqualTo(3);
+    assertThat(store.listObjects()).hasSize(4);
+    requests.deliverRequests(isDeletion);
+    assertThat(BackupReader.verifyBackup(new BackupSource(store), SERIAL).rowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void completesNoAbandonedBackupWhosePlanIsWrittenAgain() throws Exception {
+    ObjectStore store = new MemoryStore();
+    DelayedRequests requests = new DelayedRequests(store);
+    BackupPlan plan =
+        BackupPlan.createPlan(database, requests.getRecordingStore(), TIMEOUT, SERIAL);
+    Backup.abandonBackup(() -> sharedSession, store, _ -> {});
+    requests.deliverRequests(/* isDeletion= */ false);
+
+    Manifest manifest = new Manifest(plan.snapshotToken(), "time", plan.segmentPrefix(), List.of());
+    BackupOutcome.decideOutcome(store, plan.getPinId(), new BackupOutcome(manifest));
+
+    assertThat(store.listObjects()).containsOnlyKeys(BackupPlan.OBJECT_NAME);
+  }
+
+  @Test
+  void usesNoPinWhoseRecordHadARepeatedRequest() throws Exception {
+    ObjectStore store = new MemoryStore();
+    List<String> recordNames = new ArrayList<>();
+    ObjectStore repeatingStore =
+        createProxy(
+            ObjectStore.class,
+            (method, arguments) -> {
+              Object result = method.invoke(store, arguments);
+              if (!method.getName().equals("createObjectOnce")) {
+                return result;
+              }
+              recordNames.add((String) arguments[0]);
+              return recordNames.size() > 1;
+            });
+
+    BackupPlan plan = BackupPlan.createPlan(database, repeatingStore, TIMEOUT, SERIAL);
+
+    assertThat(recordNames.indexOf(BackupPlan.formatPinRecordName(plan.getPinId()))).isOne();
+  }
+
+  @Test
+  void writesFormat2UntilTheFinalization() throws Exception {
+    ObjectStore store = new MemoryStore();
+    Backup.startBackup(createUnfinalizedSession(), store, TIMEOUT, () -> {}, SERIAL);
+
+    Backup.createBackup(database, store, TIMEOUT, RESUMING);
+
+    assertThat(store.listObjects())
+        .containsOnlyKeys("manifest.json", "rows-00000.bin", "rows-00001.bin", "rows-00002.bin");
+    assertThat(new String(store.readRange("manifest.json", 0, 4096), StandardCharsets.UTF_8))
+        .contains("\"format_version\": 2")
+        .doesNotContain("segment_prefix");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void releasesThePinOfABackupInAFullStore(boolean acceptsEmptyObjects) throws Exception {
     ObjectStore store = new MemoryStore();
-    BackupPlan.createPlan(database, store, TIMEOUT, SERIAL);
-    store.createObject(Manifest.formatSegmentName(0, 0), new byte[1]);
+    BackupPlan plan = BackupPlan.createPlan(database, store, TIMEOUT, SERIAL);
+    store.createObject(plan.getSegmentNames().formatRowsName(0, 0), new byte[1]);
     ObjectStore fullStore =
         createProxy(
             ObjectStore.class,
@@ -169,10 +265,11 @@ class BackupRaceTest extends ClusterFixture {
     assertThat(database.getAdministration().getClusterStatus().pins()).isEmpty();
   }
 
-  @Test
-  void abandonsSegmentsWithoutAPlan() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "fedcba9876543210-"})
+  void abandonsSegmentsWithoutAPlan(String prefix) throws Exception {
     ObjectStore store = new MemoryStore();
-    store.createObject(Manifest.formatSegmentName(1, 4096), new byte[1]);
+    store.createObject(new SegmentNames(prefix).formatRowsName(1, 4096), new byte[1]);
     assertThatThrownBy(() -> Backup.createBackup(database, store, TIMEOUT, STARTING))
         .hasMessageContaining("--abandon");
 
@@ -200,8 +297,30 @@ class BackupRaceTest extends ClusterFixture {
     ObjectStore store =
         interceptStore(new MemoryStore(), fault -> fault.complete(Fault.LOST_REPLY));
 
-    assertThat(BackupPlan.recordMachine(store, new MachineShare(2, 1))).isTrue();
-    assertThat(BackupPlan.recordMachine(store, new MachineShare(2, 1))).isFalse();
+    BackupPlan plan = new BackupPlan("", null, List.of());
+
+    assertThat(plan.recordMachine(store, new MachineShare(2, 1))).isTrue();
+    assertThat(plan.recordMachine(store, new MachineShare(2, 1))).isFalse();
+  }
+
+  private Database createUnfinalizedSession() {
+    ClusterMap map = database.getClusterMap();
+    ClusterMap earlierMap =
+        new ClusterMap(
+            map.getClusterId(),
+            map.getEpoch(),
+            map.getLastNodeId(),
+            List.of(),
+            map.getNodes(),
+            map.getMetadataShard(),
+            map.getDataShards(),
+            new FormatState(FormatRange.VERSION_7 - 1));
+    return createProxy(
+        Database.class,
+        (method, arguments) ->
+            method.getName().equals("getClusterMap")
+                ? earlierMap
+                : method.invoke(database, arguments));
   }
 
   /** Returns whether the backup is complete. */
@@ -230,6 +349,74 @@ class BackupRaceTest extends ClusterFixture {
     }
     isScheduled.set(true);
     List<Future<?>> runs = new ArrayList<>();
+    boolean hadManifest = runProcesses(random, steps, processes, store, runs);
+    boolean isComplete =
+        hadManifest || runs.subList(0, backupCount).stream().anyMatch(BackupRaceTest::isSuccess);
+    boolean isAbandoned =
+        runs.subList(backupCount, processCount).stream().anyMatch(BackupRaceTest::isSuccess);
+    return checkFinalState(store, isComplete, isAbandoned);
+  }
+
+  /**
+   * Backups also start during this race. Its last process delivers a second copy of the others'
+   * writes and deletions, and of those of an abandoned backup.
+   */
+  private boolean runRaceWithDelayedRequests(SplittableRandom random) throws Exception {
+    ObjectStore store = new MemoryStore();
+    DelayedRequests requests = new DelayedRequests(store);
+    requests.recordAbandonedBackup(database, sharedSession);
+    BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
+    IntFunction<ObjectStore> createView =
+        index ->
+            interceptStore(
+                requests.getRecordingStore(), fault -> steps.add(new Step(index, fault)));
+    List<Callable<?>> processes = new ArrayList<>();
+    int backupCount = random.nextInt(1, 4);
+    for (int index = 0; index < backupCount + 2; index++) {
+      ObjectStore view = createView.apply(index);
+      int startStepCount = random.nextInt(30);
+      boolean isBackup = index < backupCount;
+      processes.add(
+          () -> {
+            for (int count = 0; count <= startStepCount; count++) {
+              var _ = view.findSize(Manifest.OBJECT_NAME);
+            }
+            if (isBackup) {
+              return Backup.createBackup(database, view, TIMEOUT, SERIAL);
+            }
+            Backup.abandonBackup(() -> sharedSession, view, _ -> {});
+            return true;
+          });
+    }
+    ObjectStore networkView = createView.apply(processes.size());
+    SplittableRandom networkRandom = random.split();
+    processes.add(
+        () -> {
+          for (int count = 0; count < 80; count++) {
+            var _ = networkView.findSize(Manifest.OBJECT_NAME);
+            if (count >= 20 && networkRandom.nextBoolean()) {
+              requests.deliverRequest(networkRandom.nextInt(requests.getCount()));
+            }
+          }
+          return true;
+        });
+    List<Future<?>> runs = new ArrayList<>();
+    boolean hadManifest = runProcesses(random, steps, processes, store, runs);
+    requests.deliverAllRequests(random);
+    return checkFinalState(
+        store,
+        hadManifest || runs.subList(0, backupCount).stream().anyMatch(BackupRaceTest::isSuccess),
+        /* isAbandoned= */ false);
+  }
+
+  /** Adds the results to {@code runs}, and returns whether the store ever had a manifest. */
+  private static boolean runProcesses(
+      SplittableRandom random,
+      BlockingQueue<Step> steps,
+      List<Callable<?>> processes,
+      ObjectStore store,
+      List<Future<?>> runs)
+      throws InterruptedException, IOException {
     boolean hadManifest;
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       for (Callable<?> process : processes) {
@@ -244,18 +431,14 @@ class BackupRaceTest extends ClusterFixture {
                   }
                 }));
       }
-      hadManifest = runSteps(random, steps, processCount, store);
+      hadManifest = runSteps(random, steps, processes.size(), store);
     }
-    boolean isComplete =
-        hadManifest || runs.subList(0, backupCount).stream().anyMatch(BackupRaceTest::isSuccess);
-    boolean isAbandoned =
-        runs.subList(backupCount, processCount).stream().anyMatch(BackupRaceTest::isSuccess);
     assertThat(runs)
         .filteredOn(run -> !isSuccess(run))
         .map(Future::exceptionNow)
         .allMatch(
             failure -> failure instanceof TransferException || failure instanceof IOException);
-    return checkFinalState(store, isComplete, isAbandoned);
+    return hadManifest;
   }
 
   /** Runs one process at a time, and returns whether the store ever had a manifest. */
@@ -314,7 +497,9 @@ class BackupRaceTest extends ClusterFixture {
       return false;
     }
     assertThat(BackupReader.verifyBackup(new BackupSource(store), SERIAL).rowCount()).isEqualTo(3);
-    assertThat(store.listObjects().keySet()).noneMatch(Backup::isWorkObject);
+    assertThat(store.listObjects().keySet())
+        .filteredOn(name -> !name.equals(Manifest.OBJECT_NAME))
+        .allMatch(readNames(store)::containsName);
     assertThat(isAbandoned).isFalse();
     return true;
   }

@@ -33,6 +33,7 @@ class ChangeLogTest {
   private static final TransferSettings SETTINGS = TestData.createSettings(_ -> {});
   private static final long FIRST_VERSION = 100;
   private static final SnapshotToken TOKEN = new SnapshotToken(1, 2, FIRST_VERSION);
+  private static final SegmentNames NAMES = new SegmentNames("");
 
   @TempDir Path directory;
   @TempDir Path temporaryDirectory;
@@ -46,12 +47,12 @@ class ChangeLogTest {
   @BeforeEach
   void writeSnapshot() throws IOException {
     store = new DirectoryStore(directory);
-    log = new ChangeLog(store, TOKEN);
+    log = new ChangeLog(store, TOKEN, NAMES);
     BlockFormat.EncodedBlock block = BlockFormat.encodeRows(snapshotRows, 0);
-    store.createObject(Manifest.formatSegmentName(0, 0), block.bytes());
+    store.createObject(NAMES.formatRowsName(0, 0), block.bytes());
     FileSummary file = new FileSummary(snapshotRows.size(), block.bytes().length, block.checksum());
     JsonFiles.createObject(
-        store, Manifest.OBJECT_NAME, new Manifest(TOKEN.toString(), "time", List.of(file)));
+        store, Manifest.OBJECT_NAME, new Manifest(TOKEN.toString(), "time", null, List.of(file)));
   }
 
   /** Each segment has changes above its watermark, which only later versions may include. */
@@ -132,7 +133,7 @@ class ChangeLogTest {
 
   @Test
   void ignoresALateSegmentOfAnAbandonedBackup() throws Exception {
-    log = new ChangeLog(store, new SnapshotToken(1, 3, FIRST_VERSION - 50));
+    log = new ChangeLog(store, new SnapshotToken(1, 3, FIRST_VERSION - 50), NAMES);
     writeSegment(0, List.of(), FIRST_VERSION + 1);
 
     assertThat(BackupReader.verifyBackup(new BackupSource(store), SETTINGS).version())

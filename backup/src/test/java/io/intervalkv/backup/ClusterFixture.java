@@ -10,6 +10,7 @@ import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.testkit.EmbeddedCluster;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -46,6 +47,10 @@ abstract class ClusterFixture {
           counters.forEach((key, value) -> transaction.restoreRow(key, new Value.Counter(value)));
           return true;
         });
+  }
+
+  static SegmentNames readNames(ObjectStore store) throws IOException {
+    return Manifest.readManifest(store).getSegmentNames();
   }
 
   void deleteRow(Key key) {

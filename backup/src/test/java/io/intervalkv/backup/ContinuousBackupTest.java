@@ -171,12 +171,13 @@ class ContinuousBackupTest extends ClusterFixture {
     ObjectStore store = new MemoryStore();
     try (WorkerPool pool = new WorkerPool(1)) {
       BackupRun run = startBackup(pool, store);
-      while (store.findSize("changes-0000000000002.bin").isEmpty()) {
+      waitUntilStored(run, Instant.EPOCH);
+      while (store.findSize(readNames(store).formatChangesName(2)).isEmpty()) {
         writeCounters(database, Map.of(CHANGED, 1L));
         waitUntilStored(run, getSessionTime());
       }
     }
-    store.deleteObject("changes-0000000000001.bin");
+    store.deleteObject(readNames(store).formatChangesName(1));
 
     try (WorkerPool pool = new WorkerPool(1)) {
       assertThat(startBackup(pool, store).result())
@@ -196,7 +197,7 @@ class ContinuousBackupTest extends ClusterFixture {
             ObjectStore.class,
             (method, arguments) -> {
               if (method.getName().equals("createObject")
-                  && Manifest.isSegmentName((String) arguments[0])
+                  && ((String) arguments[0]).contains("rows-")
                   && writeCount.incrementAndGet() <= 5) {
                 throw new InvocationTargetException(new IOException("unavailable"));
               }

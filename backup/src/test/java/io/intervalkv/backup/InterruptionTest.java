@@ -139,8 +139,13 @@ class InterruptionTest {
   }
 
   private void writePlan(String token, List<EnumerationCursor> cursors) throws IOException {
-    BackupPlan plan = new BackupPlan(token, cursors.stream().map(Object::toString).toList());
-    JsonFiles.createObject(new DirectoryStore(directory), BackupPlan.OBJECT_NAME, plan);
+    BackupPlan plan = new BackupPlan(token, null, cursors.stream().map(Object::toString).toList());
+    ObjectStore store = new DirectoryStore(directory);
+    JsonFiles.createObject(
+        store,
+        BackupPlan.formatPinRecordName(plan.getPinId()),
+        new SnapshotPins.RequestedPin(SnapshotToken.parse(token).clusterId(), plan.getPinId()));
+    JsonFiles.createObject(store, BackupPlan.OBJECT_NAME, plan);
   }
 
   private SnapshotToken createToken() {

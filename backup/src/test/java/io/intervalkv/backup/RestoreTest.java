@@ -89,7 +89,7 @@ class RestoreTest extends ClusterFixture {
             ObjectStore.class,
             (method, arguments) -> {
               if (method.getName().equals("readRange")
-                  && Manifest.isSegmentName((String) arguments[0])) {
+                  && SegmentNames.isSegmentName((String) arguments[0])) {
                 readCount.incrementAndGet();
                 assertThatThrownBy(() -> database.beginTransaction().get(Key.of("row1")))
                     .isInstanceOf(RestoreInProgressException.class);
@@ -111,7 +111,7 @@ class RestoreTest extends ClusterFixture {
     ObjectStore damagedStore = new MemoryStore();
     for (String name : store.listObjects().keySet()) {
       byte[] content = store.readRange(name, 0, BlockFormat.MAX_BLOCK_BYTES);
-      content[content.length - 10] ^= name.equals("rows-00001.bin") ? (byte) 1 : (byte) 0;
+      content[content.length - 10] ^= name.endsWith("rows-00001.bin") ? (byte) 1 : (byte) 0;
       damagedStore.createObject(name, content);
     }
 
@@ -515,7 +515,9 @@ class RestoreTest extends ClusterFixture {
               .createRestoreRun()
               .beginWriting(backupId, "/backup", false)
               .join();
-      byte[] segment = Files.readAllBytes(backup.resolve(Manifest.formatSegmentName(0, 0)));
+      byte[] segment =
+          Files.readAllBytes(
+              backup.resolve(readNames(new DirectoryStore(backup)).formatRowsName(0, 0)));
       RestoreShare.writeBlock(
           Restore.createWriter(session, STARTING, record),
           0,

@@ -30,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class S3FaultTest {
   private static final String BUCKET_PATH = "/bucket/";
 
+  /** Instead of a status code, the server closes the connection. */
+  private static final int NO_RESPONSE = 0;
+
   private final Set<String> keys = ConcurrentHashMap.newKeySet();
   private final Queue<Integer> failureCodes = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean stallsNextUpload = new AtomicBoolean();
@@ -83,6 +86,18 @@ class S3FaultTest {
       assertThat(store.createObject("second", new byte[1])).isTrue();
     }
     assertThat(keys).containsOnly("daily/first", "daily/second");
+  }
+
+  /** The first request could still create the object after its deletion. */
+  @ParameterizedTest
+  @ValueSource(ints = {503, NO_RESPONSE})
+  void reportsARepeatedWrite(int statusCode) throws IOException {
+    try (ObjectStore store = openStore("daily", S3Requests.STALL_TIMEOUT)) {
+      assertThat(store.createObjectOnce("first", new byte[1])).isTrue();
+      failureCodes.add(statusCode);
+
+      assertThat(store.createObjectOnce("second", new byte[1])).isFalse();
+    }
   }
 
   @Test
@@ -149,7 +164,10 @@ class S3FaultTest {
         exchange.sendResponseHeaders(200, listing.length);
         exchange.getResponseBody().write(listing);
       } else {
-        exchange.sendResponseHeaders(applyWrite(exchange), -1);
+        int statusCode = applyWrite(exchange);
+        if (statusCode != NO_RESPONSE) {
+          exchange.sendResponseHeaders(statusCode, -1);
+        }
       }
     }
   }

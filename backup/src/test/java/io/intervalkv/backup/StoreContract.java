@@ -53,7 +53,7 @@ abstract class StoreContract extends ClusterFixture {
   void abandonsABackup() throws Exception {
     try (ObjectStore store = openStore()) {
       BackupPlan plan = BackupPlan.createPlan(database, store, TIMEOUT, STARTING);
-      BackupOutcome.decideOutcome(store, plan, BackupOutcome.ABANDONED);
+      BackupOutcome.decideOutcome(store, plan.getPinId(), BackupOutcome.ABANDONED);
       assertThat(BackupOutcome.isAbandoned(store, plan)).isTrue();
 
       Backup.abandonBackup(cluster::connect, store, _ -> {});
@@ -103,7 +103,7 @@ abstract class StoreContract extends ClusterFixture {
     try (ObjectStore store = openStore()) {
       assertThat(store.listObjects().keySet())
           .hasSizeGreaterThan(4)
-          .allMatch(name -> Manifest.isSegmentName(name) || name.equals(Manifest.OBJECT_NAME));
+          .allMatch(name -> SegmentNames.isSegmentName(name) || name.equals(Manifest.OBJECT_NAME));
     }
 
     try (EmbeddedCluster target = EmbeddedCluster.start(1, 2);
@@ -136,7 +136,9 @@ abstract class StoreContract extends ClusterFixture {
     try (ObjectStore store = openStore();
         EmbeddedCluster target = EmbeddedCluster.start(1, 2);
         Database session = target.connect()) {
-      String name = Manifest.formatSegmentName(1, store.findSize("rows-00001.bin").orElseThrow());
+      SegmentNames names = readNames(store);
+      String name =
+          names.formatRowsName(1, store.findSize(names.formatRowsName(1, 0)).orElseThrow());
       byte[] original = store.readRange(name, 0, BlockFormat.MAX_BLOCK_BYTES);
       store.deleteObject(name);
       assertThatThrownBy(() -> runRestore(target, 0, STARTING))

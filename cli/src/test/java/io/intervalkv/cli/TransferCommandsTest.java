@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -103,7 +104,9 @@ class TransferCommandsTest {
     runSuccessfully(source, "backup", directory, "--resume");
     writeRow(source, lateKey, null);
     runCommand(source, "backup", directory).assertError(ExitCode.FAILURE, "complete backup");
-    assertThat(directory.toFile().list())
+    assertThat(
+            Stream.of(directory.toFile().list())
+                .map(name -> name.replaceFirst("^[0-9a-f]{16}-", "")))
         .contains("manifest.json", "rows-00000.bin", "rows-00001.bin")
         .allMatch(name -> name.matches("manifest.json|rows-0000[01](-\\d{13})?.bin"));
     assertThat(runSuccessfully(source, "restore", directory, "--verify-only"))
@@ -174,9 +177,10 @@ class TransferCommandsTest {
   void writesNothingFromDamagedInput() throws Exception {
     Path backup = directory.resolve("backup");
     runSuccessfully(source, "backup", backup);
-    byte[] bytes = Files.readAllBytes(backup.resolve("rows-00001.bin"));
+    Path segment = TransferFixture.findSegment(backup, "rows-00001.bin").orElseThrow();
+    byte[] bytes = Files.readAllBytes(segment);
     bytes[bytes.length - 10] ^= 1;
-    Files.write(backup.resolve("rows-00001.bin"), bytes);
+    Files.write(segment, bytes);
     Path file =
         Files.writeString(
             directory.resolve("rows"), "{\"partition\":\"k\",\"value\":\"\"}\n".repeat(5000) + "{");

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -60,10 +61,20 @@ public final class TransferFixture {
     descendants.forEach(ProcessHandle::destroyForcibly);
   }
 
+  /** Returns the segment of a backup that has {@code name} after its prefix. */
+  public static Optional<Path> findSegment(Path backup, String name) throws IOException {
+    if (!Files.isDirectory(backup)) {
+      return Optional.empty();
+    }
+    try (Stream<Path> files = Files.list(backup)) {
+      return files.filter(file -> file.toString().endsWith(name)).findAny();
+    }
+  }
+
   /** Returns whether a running backup has a segment, or the checkpoint of an export a row. */
   public static boolean hasCheckpointedRows(Path workDirectory) throws IOException {
     Path file = workDirectory.resolve("checkpoint.json");
-    return Files.exists(workDirectory.resolveSibling("rows-00000.bin"))
+    return findSegment(workDirectory.resolveSibling(""), "rows-00000.bin").isPresent()
         || (Files.exists(file)
             && Pattern.compile("\"row_count\": [1-9]").matcher(Files.readString(file)).find());
   }

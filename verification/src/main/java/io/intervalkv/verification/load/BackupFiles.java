@@ -57,11 +57,14 @@ record BackupFiles(Path path) implements ClusterCopy {
   /** Throws {@link IOException} if a checksum or a row count differs from the recorded one. */
   @Override
   public void visitRows(BiConsumer<Key, Value> visitor) throws IOException {
-    JsonArray files = readManifest().getAsJsonArray("files");
+    JsonObject manifest = readManifest();
+    JsonArray files = manifest.getAsJsonArray("files");
+    String prefix =
+        manifest.has("segment_prefix") ? manifest.get("segment_prefix").getAsString() : "";
     for (int index = 0; index < files.size(); index++) {
-      Path file = path.resolve("rows-%05d.bin".formatted(index));
+      Path file = path.resolve("%srows-%05d.bin".formatted(prefix, index));
       long byteCount = files.get(index).getAsJsonObject().get("byte_count").getAsLong();
-      long rowCount = visitFile(file, openSegments(file, index, byteCount), byteCount, visitor);
+      long rowCount = visitFile(file, openSegments(file, byteCount), byteCount, visitor);
       if (rowCount != files.get(index).getAsJsonObject().get("row_count").getAsLong()) {
         throw new IOException(file + " has " + rowCount + " rows, not " + files.get(index));
       }
@@ -77,14 +80,14 @@ record BackupFiles(Path path) implements ClusterCopy {
   /**
    * Opens the segments of a file. Each one after {@code firstSegment} has its offset as its name.
    */
-  private List<InputStream> openSegments(Path firstSegment, int fileIndex, long byteCount)
-      throws IOException {
+  private List<InputStream> openSegments(Path firstSegment, long byteCount) throws IOException {
     List<InputStream> segments = new ArrayList<>();
     for (long offset = 0; offset < byteCount; ) {
       Path segment =
           offset == 0
               ? firstSegment
-              : path.resolve("rows-%05d-%013d.bin".formatted(fileIndex, offset));
+              : Path.of(
+                  firstSegment.toString().replaceFirst("\\.bin$", "-%013d.bin".formatted(offset)));
       if (Files.size(segment) == 0) {
         throw new IOException(segment + " is empty");
       }
