@@ -8,6 +8,7 @@ import io.intervalkv.certificates.CertificateRequest;
 import io.intervalkv.client.AuthenticationException;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.TransactionOptions;
@@ -89,6 +90,24 @@ class ProxyTlsTest {
     try (NettyProxy proxy = startProxy(AccessRole.PROXY, /* isListenerPlaintext= */ true);
         Database database = Database.connect(formatAddress(proxy))) {
       assertClientRole(database);
+    }
+  }
+
+  /** TLS and the handshake together take longer than the timeout for one of them. */
+  @Test
+  void connectsOverALinkWithALongRoundTrip() throws IOException {
+    Duration timeout = Duration.ofSeconds(80);
+    try (NettyProxy proxy = startProxy(AccessRole.PROXY, /* isListenerPlaintext= */ false);
+        DelayingForwarder link = new DelayingForwarder(proxy.getPort(), Duration.ofMillis(1600));
+        Database database =
+            Database.connect(
+                LoopbackPorts.HOST
+                    + ":"
+                    + link.getPort()
+                    + "?tls-directory="
+                    + getDirectory(AccessRole.CLIENT),
+                new DatabaseOptions(timeout, timeout, timeout))) {
+      assertThat(database.beginSnapshotTransaction().get(Key.of("absent"))).isEmpty();
     }
   }
 

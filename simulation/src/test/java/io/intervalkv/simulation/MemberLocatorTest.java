@@ -13,6 +13,7 @@ import io.intervalkv.transport.routing.MemberLocator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class MemberLocatorTest {
@@ -57,7 +58,8 @@ class MemberLocatorTest {
         client.getLoop(),
         cluster.getNetwork().createConnector(client.getLoop()),
         cluster.listAddresses(),
-        latestMap);
+        latestMap,
+        LongUnaryOperator.identity());
   }
 
   private NodeAddress locateEndpoint(MemberLocator locator, int endpoint) {

@@ -76,7 +76,7 @@ public final class NettyProxy implements AutoCloseable {
     }
     NettyProxy proxy = new NettyProxy(settings.loopCount(), tls, threadWrapper);
     try {
-      proxy.startListener(settings, isTlsRequired, proxy.loadClusterMap(settings.cluster()));
+      proxy.startListener(settings, isTlsRequired, proxy.connectRouter(settings.cluster()));
       return proxy;
     } catch (IOException | RuntimeException exception) {
       proxy.close();
@@ -115,8 +115,9 @@ public final class NettyProxy implements AutoCloseable {
     termination.complete(Optional.empty());
   }
 
-  private ClusterMap loadClusterMap(ConnectString cluster) throws IOException {
-    CompletableFuture<ClusterMap> map = new CompletableFuture<>();
+  /** Returns a router that sends no request, so that all loops can read its map and timeouts. */
+  private ShardRouter connectRouter(ConnectString cluster) throws IOException {
+    CompletableFuture<ShardRouter> result = new CompletableFuture<>();
     NettyEventLoop loop = loops.get(0);
     loop.execute(
         () ->
@@ -126,28 +127,31 @@ public final class NettyProxy implements AutoCloseable {
                 cluster,
                 CONNECT_TIMEOUT_NANOS,
                 router -> {
-                  map.complete(router.getClusterMap());
+                  result.complete(router);
                   // Until then, a slower seed can report a second cluster, which stops the proxy.
                   loop.schedule(CONNECT_TIMEOUT_NANOS, router::close);
                 },
                 (reason, details) -> termination.complete(Optional.of(new IOException(details)))));
-    CompletableFuture.anyOf(map, termination).join();
-    if (!map.isDone()) {
+    CompletableFuture.anyOf(result, termination).join();
+    if (!result.isDone()) {
       Throwable cause = termination.join().orElseThrow();
       throw new IOException("cannot connect to the cluster: " + cause.getMessage(), cause);
     }
-    return map.join();
+    return result.join();
   }
 
-  private void startListener(ProxySettings settings, boolean isTlsRequired, ClusterMap map)
+  private void startListener(ProxySettings settings, boolean isTlsRequired, ShardRouter router)
       throws BindException {
+    ClusterMap map = router.getClusterMap();
     List<Acceptor> acceptors = new ArrayList<>();
     AtomicReference<ClusterMap> latestMap = new AtomicReference<>(map);
     probe =
         new ServiceProbe(
             loops, settings.cluster().seeds(), () -> Objects.requireNonNull(latestMap.get()));
     for (NettyEventLoop loop : loops) {
-      MemberLocator locator = new MemberLocator(loop, loop, settings.cluster().seeds(), latestMap);
+      MemberLocator locator =
+          new MemberLocator(
+              loop, loop, settings.cluster().seeds(), latestMap, router::extendTimeout);
       loop.execute(locator::scheduleReloads);
       acceptors.add(new ProxyAcceptor(loop, loop, locator));
     }

@@ -95,17 +95,25 @@ final class OpenedSocket extends MultiplexedSocket {
       return;
     }
     loop.addSocket(this);
-    handshakeTimer =
-        loop.schedule(
-            TimeUnit.MILLISECONDS.toNanos(WireFormat.HANDSHAKE_TIMEOUT_MILLIS),
-            () ->
-                failWithReason(
-                    "no handshake reply within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"));
+    restartHandshakeTimer();
     if (address.isUnixSocket()) {
       openChannel(Sockets.createUnixAddress(address.host(), loop));
     } else {
       addressQueries.resolveAddress(
           address, result -> loop.execute(() -> handleResolution(result.orElse(null))));
+    }
+  }
+
+  /** TCP, TLS and the handshake each take a round trip, so each has the whole timeout. */
+  void restartHandshakeTimer() {
+    cancelHandshakeTimer();
+    if (!isClosed()) {
+      handshakeTimer =
+          loop.schedule(
+              TimeUnit.MILLISECONDS.toNanos(WireFormat.HANDSHAKE_TIMEOUT_MILLIS),
+              () ->
+                  failWithReason(
+                      "no handshake reply within " + WireFormat.HANDSHAKE_TIMEOUT_MILLIS + " ms"));
     }
   }
 
@@ -146,7 +154,7 @@ final class OpenedSocket extends MultiplexedSocket {
         .addListener(
             result -> {
               if (result.isSuccess()) {
-                opened.writeAndFlush(WireFormat.encodeHandshake(handshake, loop.group.formats));
+                sendHandshake(opened);
               } else {
                 failWithReason(Sockets.describeError(result.cause()));
               }
@@ -165,7 +173,12 @@ final class OpenedSocket extends MultiplexedSocket {
       return;
     }
     attachChannel(secured);
-    secured.writeAndFlush(WireFormat.encodeHandshake(handshake, loop.group.formats));
+    sendHandshake(secured);
+  }
+
+  private void sendHandshake(DuplexChannel connected) {
+    restartHandshakeTimer();
+    connected.writeAndFlush(WireFormat.encodeHandshake(handshake, loop.group.formats));
   }
 
   @Override

@@ -133,7 +133,7 @@ final class TlsHandshaker {
     private final NettyEventLoop loop;
     private final OpenedSocket socket;
     private final Consumer<TlsIdentity> completion;
-    private final Future<?> timer;
+    private Future<?> timer;
 
     OutboundHandshake(
         DuplexChannel channel,
@@ -144,9 +144,12 @@ final class TlsHandshaker {
       this.loop = loop;
       this.socket = socket;
       this.completion = completion;
-      this.timer =
-          ioLoop.schedule(
-              () -> channel.close(), WireFormat.HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+      this.timer = scheduleClose(channel);
+    }
+
+    private Future<?> scheduleClose(DuplexChannel target) {
+      return ioLoop.schedule(
+          () -> target.close(), WireFormat.HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     void startConnecting(SocketAddress address) {
@@ -164,6 +167,9 @@ final class TlsHandshaker {
               result -> {
                 if (!result.isSuccess()) {
                   failConnection(result.cause());
+                } else if (timer.cancel(false)) {
+                  timer = scheduleClose(channel);
+                  loop.execute(socket::restartHandshakeTimer);
                 }
               });
     }

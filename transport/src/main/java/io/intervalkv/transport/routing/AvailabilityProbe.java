@@ -49,7 +49,7 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
     router.sendRequest(
         shardId,
         createRequest(router.getClusterMap().getShard(shardId).range()),
-        loop.getMonotonicNanos() + TIMEOUT_NANOS,
+        loop.getMonotonicNanos() + router.extendTimeout(TIMEOUT_NANOS),
         this);
   }
 

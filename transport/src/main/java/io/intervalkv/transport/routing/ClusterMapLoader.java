@@ -27,6 +27,9 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_UNDELAYED_COUNT = 8;
 
+  /** The first reply takes up to five round trips, each of which has the handshake's timeout. */
+  private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   interface MapHandler {
     void handleMap(NodeAddress sender, Reply.MapReply reply, long serverMicros);
 
@@ -48,6 +51,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
   private int channelIndex;
   private long requestCount;
   private boolean hasMap;
+  private long mapDelayNanos;
   private EventLoop.@Nullable Timer timer;
 
   /**
@@ -73,6 +77,11 @@ final class ClusterMapLoader implements RequestChannel.Listener {
 
   ClusterSelector getSelector() {
     return selector;
+  }
+
+  /** Returns how long the connection that has delivered the latest map took for its first reply. */
+  long getMapDelayNanos() {
+    return mapDelayNanos;
   }
 
   /** Without an expected cluster id, asks several addresses at once, to find a second cluster. */
@@ -101,6 +110,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
 
   private void requestMap(RequestChannel channel) {
     channel.trySend(ClusterMapRefresher.MAP_REQUEST, loop.getMonotonicNanos());
+    channel.awaitRepliesUntil(loop.getMonotonicNanos() + MAX_REPLY_DELAY_NANOS);
   }
 
   String describeErrors() {
@@ -133,6 +143,7 @@ final class ClusterMapLoader implements RequestChannel.Listener {
       channel.close();
     }
     if (frame.reply() instanceof Reply.MapReply reply) {
+      mapDelayNanos = channel.firstReplyDelayNanos;
       handleMapReply(channel.getAddress(), reply, frame.serverMicros());
     } else if (frame.reply() instanceof Reply.Failure failure) {
       failuresByAddress.put(channel.getAddress(), failure.message());

@@ -67,7 +67,13 @@ final class ClusterMapRefresher {
     this.seeds = List.copyOf(seeds);
     this.sourceEndpoint = sourceEndpoint;
     this.watch =
-        new MemberWatch(loop, connector, seeds, router::getClusterMap, router::updateClusterMap);
+        new MemberWatch(
+            loop,
+            connector,
+            seeds,
+            router::getClusterMap,
+            router::updateClusterMap,
+            router::extendTimeout);
   }
 
   /**
@@ -101,7 +107,7 @@ final class ClusterMapRefresher {
         && fetchTimeout == null
         && sourceEpoch > router.getClusterMap().getEpoch()
         && source.trySend(MAP_REQUEST, loop.getMonotonicNanos())) {
-      fetchTimeout = loop.schedule(FETCH_TIMEOUT_NANOS, this::finishFetch);
+      fetchTimeout = loop.schedule(router.extendTimeout(FETCH_TIMEOUT_NANOS), this::finishFetch);
     }
   }
 
@@ -150,7 +156,7 @@ final class ClusterMapRefresher {
               finishSearch();
               router.updateClusterMap(reply.map());
             });
-    searchTimeout = loop.schedule(SEARCH_TIMEOUT_NANOS, this::finishSearch);
+    searchTimeout = loop.schedule(router.extendTimeout(SEARCH_TIMEOUT_NANOS), this::finishSearch);
     search.sendNextRequest();
   }
 

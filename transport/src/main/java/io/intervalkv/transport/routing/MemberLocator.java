@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,21 +36,25 @@ public final class MemberLocator {
   private final List<NodeAddress> seeds;
   private final List<Lookup> lookups = new ArrayList<>();
   private final AtomicReference<ClusterMap> latestMap;
+  private final LongUnaryOperator timeoutExtender;
   private EventLoop.@Nullable Timer searchTimeout;
   private long nextReloadNanos;
 
   /**
    * @param latestMap is shared by all loops of the proxy
+   * @param timeoutExtender see {@link ShardRouter#extendTimeout}
    */
   public MemberLocator(
       EventLoop loop,
       Connector connector,
       List<NodeAddress> seeds,
-      AtomicReference<ClusterMap> latestMap) {
+      AtomicReference<ClusterMap> latestMap,
+      LongUnaryOperator timeoutExtender) {
     this.loop = loop;
     this.connector = connector;
     this.seeds = List.copyOf(seeds);
     this.latestMap = latestMap;
+    this.timeoutExtender = timeoutExtender;
   }
 
   public long getClusterId() {
@@ -62,7 +67,8 @@ public final class MemberLocator {
 
   /** Keeps the map current while no session is active, through a {@link MemberWatch}. */
   public void scheduleReloads() {
-    new MemberWatch(loop, connector, seeds, this::getMap, this::adoptMap).startWatch();
+    new MemberWatch(loop, connector, seeds, this::getMap, this::adoptMap, timeoutExtender)
+        .startWatch();
   }
 
   private ClusterMap adoptMap(ClusterMap newMap) {
@@ -103,7 +109,7 @@ public final class MemberLocator {
             (sender, reply, serverMicros) -> handleMap(sender, reply.map()));
     searchTimeout =
         loop.schedule(
-            SEARCH_TIMEOUT_NANOS,
+            timeoutExtender.applyAsLong(SEARCH_TIMEOUT_NANOS),
             () -> {
               search.close();
               String reason = "the proxy reaches no node: " + search.describeErrors();

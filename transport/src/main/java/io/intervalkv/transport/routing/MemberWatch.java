@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class MemberWatch implements RequestChannel.Listener {
   private final List<NodeAddress> seeds;
   private final Supplier<ClusterMap> mapSupplier;
   private final Consumer<ClusterMap> mapHandler;
+  private final LongUnaryOperator timeoutExtender;
   private @Nullable RequestChannel channel;
   private EventLoop.@Nullable Timer timer;
   private int addressIndex;
@@ -49,12 +51,14 @@ public final class MemberWatch implements RequestChannel.Listener {
       Connector connector,
       List<NodeAddress> seeds,
       Supplier<ClusterMap> mapSupplier,
-      Consumer<ClusterMap> mapHandler) {
+      Consumer<ClusterMap> mapHandler,
+      LongUnaryOperator timeoutExtender) {
     this.loop = loop;
     this.connector = connector;
     this.seeds = seeds;
     this.mapSupplier = mapSupplier;
     this.mapHandler = mapHandler;
+    this.timeoutExtender = timeoutExtender;
   }
 
   /** Returns the seeds, and then the other nodes of {@code map}. */
@@ -91,7 +95,7 @@ public final class MemberWatch implements RequestChannel.Listener {
     // Only now, because a close on an idle socket makes the next connection open another one.
     close();
     channel = target;
-    setTimer(REPLY_TIMEOUT_NANOS, () -> handleClose(target));
+    setTimer(timeoutExtender.applyAsLong(REPLY_TIMEOUT_NANOS), () -> handleClose(target));
   }
 
   @Override

@@ -63,6 +63,9 @@ final class RequestChannel {
   /** That of the latest reply. */
   int replyFormatVersion;
 
+  /** The time from the opening of the latest answered connection to its first reply. */
+  long firstReplyDelayNanos;
+
   private @Nullable String lastError;
   private boolean hasAnsweredConnection;
   private boolean isRecentlyUsed;
@@ -155,7 +158,7 @@ final class RequestChannel {
     }
     connection.send(frame);
     isRecentlyUsed = true;
-    maxDeadlineNanos = Math.max(maxDeadlineNanos, nowNanos + frame.timeoutMicros() * 1000L);
+    awaitRepliesUntil(nowNanos + frame.timeoutMicros() * 1000L);
     if (hasReply && silenceStartNanos == 0) {
       silenceStartNanos = nowNanos;
     }
@@ -163,6 +166,11 @@ final class RequestChannel {
       unansweredSinceNanos = nowNanos;
     }
     return true;
+  }
+
+  /** Keeps the connection until {@code deadlineNanos}, also if it is replaced for its silence. */
+  void awaitRepliesUntil(long deadlineNanos) {
+    maxDeadlineNanos = Math.max(maxDeadlineNanos, deadlineNanos);
   }
 
   void sendTrace(Trace trace) {
@@ -240,6 +248,8 @@ final class RequestChannel {
 
   private final class FrameListener implements ConnectionListener {
     private final int initialCloseCount = closeCount;
+    private final long openNanos = loop.getMonotonicNanos();
+    private boolean hasReply;
 
     private boolean isRetired() {
       return initialCloseCount != closeCount;
@@ -249,6 +259,10 @@ final class RequestChannel {
     public void handleFrame(BinaryReader frame) {
       ReplyFrame reply = ReplyFrame.decode(frame);
       replyFormatVersion = frame.getFormatVersion();
+      if (!hasReply) {
+        hasReply = true;
+        firstReplyDelayNanos = loop.getMonotonicNanos() - openNanos;
+      }
       if (!isRetired()) {
         hasAnsweredConnection = true;
         silenceStartNanos = 0;

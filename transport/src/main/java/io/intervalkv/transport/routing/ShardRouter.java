@@ -59,6 +59,7 @@ public final class ShardRouter implements ShardRequester {
   private final ServerClock clock;
   private final PastVersionBound pastVersionBound;
   private final LatencyEstimator latency = new LatencyEstimator();
+  private final LinkDelay linkDelay = new LinkDelay();
   private final PriorityAging priorityAging = new PriorityAging();
   private final RequestTable requests = new RequestTable();
   private final SweepTimer sweepTimer;
@@ -131,6 +132,7 @@ public final class ShardRouter implements ShardRequester {
     ownerSeed = firstReply.ownerSeed();
     initialLoader = loader;
     clock.addSample(serverMicros, loop.getMonotonicNanos());
+    linkDelay.recordConnection(loader.getMapDelayNanos());
     refresher.scheduleIdleSearch();
   }
 
@@ -210,7 +212,7 @@ public final class ShardRouter implements ShardRequester {
     sendToNode(
         hostIds.get(loop.getRandom().nextInt(hostIds.size())),
         new Request.GetClusterMap(),
-        loop.getMonotonicNanos() + VERSION_QUERY_TIMEOUT_NANOS,
+        loop.getMonotonicNanos() + extendTimeout(VERSION_QUERY_TIMEOUT_NANOS),
         ReplyHandler.of(
             reply -> {
               if (reply instanceof Reply.MapReply mapReply) {
@@ -263,8 +265,9 @@ public final class ShardRouter implements ShardRequester {
   }
 
   /**
-   * Returns whether no leader of the data shard has answered for about a second. Only a client's
-   * router probes such a shard, and so only it keeps this current while it has no requests.
+   * Returns whether no leader of the data shard has answered for about a second, or several round
+   * trips. Only a client's router probes such a shard, and so only it keeps this current while it
+   * has no requests.
    */
   public boolean isShardUnavailable(int shardId) {
     ShardRoute route = getRoute(shardId);
@@ -286,8 +289,11 @@ public final class ShardRouter implements ShardRequester {
 
   private boolean isUnavailable(ShardRoute route) {
     return route.isSilent()
-        && route.getSilenceNanos(loop.getMonotonicNanos())
-            > UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos();
+        && route.getSilenceNanos(loop.getMonotonicNanos()) > computeUnavailableDelayNanos(route);
+  }
+
+  private long computeUnavailableDelayNanos(ShardRoute route) {
+    return extendTimeout(UNAVAILABLE_DELAY_NANOS + route.getExpectedDelayNanos());
   }
 
   /** Returns whether the shard was unavailable when the router last had a request for it. */
@@ -297,17 +303,26 @@ public final class ShardRouter implements ShardRequester {
 
   /** Returns whether the shard has answered so recently that it cannot count as unavailable. */
   public boolean hasRecentReply(int shardId) {
-    return getRoute(shardId).hasReplySince(loop.getMonotonicNanos() - UNAVAILABLE_DELAY_NANOS);
+    return getRoute(shardId)
+        .hasReplySince(loop.getMonotonicNanos() - extendTimeout(UNAVAILABLE_DELAY_NANOS));
   }
 
   /** Sends a request that only a leader answers, and that times out if the shard is unavailable. */
   public void probeShard(int shardId, long deadlineNanos, ReplyHandler handler) {
-    long timeoutNanos = UNAVAILABLE_DELAY_NANOS + getRoute(shardId).getExpectedDelayNanos();
+    long timeoutNanos = computeUnavailableDelayNanos(getRoute(shardId));
     sendRequest(
         shardId,
         AvailabilityProbe.createRequest(map.getShard(shardId).range()),
         Math.min(deadlineNanos, loop.getMonotonicNanos() + timeoutNanos),
         handler);
+  }
+
+  /**
+   * Returns {@code timeoutNanos}, or more if a healthy node needs longer over the present link. It
+   * applies to each wait for a reply that has a fixed timeout instead of that of a caller.
+   */
+  public long extendTimeout(long timeoutNanos) {
+    return linkDelay.extendTimeout(timeoutNanos);
   }
 
   /** Returns the smoothed time from a request to its reply, without waits for intents. */
@@ -488,6 +503,7 @@ public final class ShardRouter implements ShardRequester {
     }
     expiredRequests.forEach(requests::removeRequest);
     for (PendingRequest request : expiredRequests) {
+      linkDelay.recordExpiry(request);
       request.handler.handleTimeout(request.route.describeErrors(request));
     }
     for (PendingRequest request : expiredRequests) {
@@ -580,6 +596,8 @@ public final class ShardRouter implements ShardRequester {
       if (request == null) {
         if (reply instanceof Reply.MapReply mapReply) {
           updateClusterMap(mapReply.map());
+        } else if (!(reply instanceof Reply.Failure)) {
+          linkDelay.recordLateReply(frame.requestId(), nowNanos);
         }
         return;
       }
@@ -591,6 +609,7 @@ public final class ShardRouter implements ShardRequester {
       if (reply instanceof Reply.ReadReply || reply instanceof Reply.StateReply) {
         lastLeaderReplyNanos = nowNanos;
       }
+      linkDelay.addSample(nowNanos - request.startNanos, nowNanos);
       requests.removeRequest(request);
       request.route.completeRequest(request, channel, !(reply instanceof Reply.Failure), nowNanos);
       sweepTimer.scheduleSweep(request.route, nowNanos);

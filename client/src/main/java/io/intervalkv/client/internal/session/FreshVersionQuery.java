@@ -92,9 +92,8 @@ public final class FreshVersionQuery {
 
   private void sendRequest(int shardId, Request request, long timeoutNanos, ReplyHandler handler) {
     nextRoundNanos += INTERVAL_NANOS_PER_REQUEST;
-    session
-        .getRouter()
-        .sendRequest(shardId, request, session.getNowNanos() + timeoutNanos, handler);
+    long deadlineNanos = session.getNowNanos() + session.getRouter().extendTimeout(timeoutNanos);
+    session.getRouter().sendRequest(shardId, request, deadlineNanos, handler);
   }
 
   private final class Round {

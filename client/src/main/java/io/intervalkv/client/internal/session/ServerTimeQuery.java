@@ -38,7 +38,7 @@ public final class ServerTimeQuery {
   }
 
   private void sendQuery(int shardId) {
-    long deadlineNanos = session.getNowNanos() + TIMEOUT_NANOS;
+    long deadlineNanos = session.getNowNanos() + session.getRouter().extendTimeout(TIMEOUT_NANOS);
     if (session.getRouter().wasShardUnavailable(shardId)) {
       // A follower's map would count as the end of the outage. Its redirect has the time too.
       ReplyHandler handler =
