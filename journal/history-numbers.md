@@ -34,23 +34,48 @@ A term has 32 bits of wall-clock seconds, 11 random bits and 20 bits that count 
 | A new history resets the secured index, and a reset of the log lowers its flushed index | Both would otherwise release entries that reuse those indexes |
 | The position that peers remember of a confirmed log rises to the history number | The returning member remembers the lost, higher one, and would call that disk old at its next start |
 | A leader whose membership is behind the map [repeats the move](bugs/confirmation-discards-completed-move.md) | The map outlives a discarded log on the other nodes |
-| A node refuses a map that would delete a majority of a shard by undoing its moves | See the limits |
+| A node refuses a map that undoes the moves of one of its shards, and the leader corrects it | See [below](#discarded-moves) |
+| A member with a leader ignores the messages of earlier histories | Its reply would teach the term to the targets of discarded moves. As a majority of the old membership, they would draw a later number, and erase the later commits |
 | The map's epoch rises to the metadata shard's history number | Nodes adopt the highest epoch, so a returning node would spread a discarded map. The time's epochs are random, and needed nothing |
 
 Feed cursors keep their [chained checksum](change-feed.md). It expires only a cursor that has read a lost change; a history number would expire all after each truthful confirmation.
 
+## Discarded moves
+
+A false confirmation of the metadata shard discards maps, but not the moves of the other shards. The map then names their sources, so the [data was kept but not served](bugs/confirmation-discarded-moves-of-other-shards.md).
+These options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| The discarded map wins | It deletes the confirmed replicas, with their later commits |
+| Nodes send their discarded maps, and the higher generation of each shard wins | Both maps can start and cancel moves without the shard, so equal generations mean different things |
+| The new map raises all generations, and leaders move the replicas back | It needs no new request. But a target must host a replica that no map lists, nothing tells it when to delete that, and the sources may be gone |
+| **The shard's leader reports its voters** | Only a leader ever changes a shard's replicas in the map, as with each move |
+
+| Rule | Reason |
+|---|---|
+| A node refuses a map that drops a replica of a hosted shard without a later report | The targets keep their data, and the leader keeps the addresses of added nodes. Its router still adopts that map |
+| A leader whose membership is ahead of that map first commits a higher generation without learners | No leader with a discarded map then continues a move. The generation also orders delayed reports |
+| It asks the map's replicas for their terms, and needs a majority without a later history | The report deletes them. After 60 s without that majority it reports anyway, because replaced machines never answer |
+| A confirmed shard reports its history number as its generation | The nodes of its discarded history then adopt the map, and their reports no longer count |
+| The report restores added nodes and loops | Replacing a node is the usual reason for moves |
+| If another node has taken a voter's id, the map only raises its generation, and only for a minority | The leader then moves that replica back. A majority would be deleted |
+
+It needs format 7, and runs only in a cluster whose metadata shard was ever confirmed. After a restart of all nodes, a shard whose third voter is the rolled-back disk needs its own, truthful confirmation before it can report.
+A node that the report restores may already have exited as a removed one; it must join again.
+
+A first version had no rule about the messages of earlier histories. In 2 of 3 seeds of one scripted case, the old majority learned the term from a shared member, won, and was then deleted by the map.
+
 ## Format 6
 
-No message or file has a new field, and release 0.3.0 accepts any term and epoch. So the rules apply before a finalization too. A node that still runs 0.3.0 has its old
+No message or file has a new field, and release 0.3.0 accepts any term and epoch. So the rules apply before a finalization too, except the correction of the map. A node that still runs 0.3.0 has its old
 faults: it can stop when it returns with discarded commits, or when another node does.
 
 ## Limits
 
 - Two histories that know nothing of each other can only be ordered by clocks. The later confirmation wins if the wall clocks differ by less than the time between both. Within one second, two draw the same number with a probability of 1 in 2,048.
-- If a false confirmation leaves the old history a majority of a changed membership, both serve, and the commits of one are lost when they meet.
-- A move that only a discarded map knows is not merged into the new one. That needs a false confirmation of the metadata shard while every node with that map is unreachable. A confirmed shard recovers.
-  In any other, the target deletes its replica and the source is no member, so one replica is missing for good (`DiscardedMoveTest`). If a majority has moved, the targets refuse the map; the data stays, but is not served.
-  Letting the discarded map win does the same to the confirmed shards, and to their later commits. A merge needs the metadata shard to learn each shard's membership, which is a new request; it was not built.
+- If a false confirmation leaves the old history a majority of a changed membership, both serve, and the commits of one are lost when they meet. That is the old one, unless the later one has no leader at that moment.
+  If the old one wins after the map has recorded the later one, its nodes delete their replicas too, and the shard needs a restore.
 - A snapshot from a leader that cannot commit yet may be earlier than the flushed position in the same history. A crash before the next flush then makes the loop rebuild its state.
 
 ## Cost

@@ -42,6 +42,11 @@ public record ShardInfo(
         : Stream.concat(replicas.stream(), Stream.of(move.target())).toList();
   }
 
+  /** Returns the generation before the move, at which a leader has last reported the replicas. */
+  public long getReportedGeneration() {
+    return generation - (move == null ? 0 : move.isCancelled() ? 2 : 1);
+  }
+
   /** Returns the replicas that the shard will have if its move ends as planned. */
   public List<Integer> listPlannedReplicas() {
     return move == null || move.isCancelled() ? replicas : replaceSource(move);

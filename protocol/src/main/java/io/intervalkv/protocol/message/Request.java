@@ -769,6 +769,25 @@ public sealed interface Request extends Encodable {
   }
 
   /**
+   * From a shard leader whose moves a confirmation has removed from the map; answered with {@link
+   * Reply.MapReply}. It needs format 7.
+   *
+   * @param generation that of the committed membership. It is ignored unless it exceeds the map's.
+   * @param nodes those of the leader's map, which may include discarded additions
+   */
+  record ReportVoters(int shardId, long generation, List<Integer> voters, List<NodeInfo> nodes)
+      implements MembershipRequest {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(47);
+      writer.writeVarLong(shardId);
+      writer.writeVarLong(generation);
+      writer.writeIntList(voters);
+      writer.writeList(nodes);
+    }
+  }
+
+  /**
    * From an administrator; answered with {@link Reply.MapReply}.
    *
    * @see AccessList#withGrant

@@ -109,6 +109,12 @@ final class RequestDecoder {
               reader.readLong(),
               PromiseStatus.decode(reader),
               reader.readLong());
+      case 47 ->
+          new Request.ReportVoters(
+              reader.readVarInt(),
+              reader.readVarLong(),
+              reader.readList(BinaryReader::readVarInt),
+              reader.readList(NodeInfo::decode));
       case 50 ->
           new Request.ReportRelease(
               reader.readVarInt(), Release.decode(reader), reader.readVarLong());

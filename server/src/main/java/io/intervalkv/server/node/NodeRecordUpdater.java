@@ -4,6 +4,7 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.Release;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordStore;
 import io.intervalkv.server.formation.SettingsCheck;
@@ -40,7 +41,7 @@ final class NodeRecordUpdater {
   void offerMap(ClusterMap map) {
     ClusterMap latestMap = record.requireCluster().map();
     if (map.getClusterId() == latestMap.getClusterId() && map.getEpoch() > latestMap.getEpoch()) {
-      if (isLastCopyAtRisk(latestMap, map)) {
+      if (hasLostMoves(latestMap, map)) {
         return;
       }
       SettingsCheck.verifyFormat(map, release);
@@ -52,21 +53,27 @@ final class NodeRecordUpdater {
   }
 
   /**
-   * Returns whether {@code map} would delete a replica here, and with it a majority of its shard,
-   * because a confirmation of the metadata shard has discarded their moves.
+   * Returns whether a confirmation of the metadata shard has removed moves of a hosted shard from
+   * {@code map}, which would delete the replicas on their targets. The shard's leader corrects the
+   * map, and needs the present one until then. Format 6 has no correction, so only a node that
+   * would delete a majority's replica refuses it.
    */
-  private boolean isLastCopyAtRisk(ClusterMap latestMap, ClusterMap map) {
+  private boolean hasLostMoves(ClusterMap latestMap, ClusterMap map) {
     for (ShardInfo shard : latestMap.listHostedShards(record.nodeId())) {
       ShardInfo offered = map.getShard(shard.shardId());
       List<Integer> droppedIds =
           shard.replicas().stream().filter(id -> !offered.listMembers().contains(id)).toList();
-      if (offered.generation() < shard.generation()
-          && 2 * droppedIds.size() > shard.replicas().size()
-          && droppedIds.stream().anyMatch(id -> Endpoints.getNodeId(id) == record.nodeId())) {
+      boolean isRefused =
+          map.getFormat().activeVersion() >= FormatRange.VERSION_7
+              ? !droppedIds.isEmpty()
+              : 2 * droppedIds.size() > shard.replicas().size()
+                  && droppedIds.stream().anyMatch(id -> Endpoints.getNodeId(id) == record.nodeId());
+      // In one history of the map, only a leader's later report drops a replica.
+      if (isRefused && offered.getReportedGeneration() <= shard.generation()) {
         if (map.getEpoch() > refusedEpoch) {
           refusedEpoch = map.getEpoch();
           LOGGER.error(
-              "This node refuses the map of epoch {}, which would delete most replicas of shard {}. A false confirmation of the metadata shard has discarded their moves",
+              "This node refuses the map of epoch {}, which would delete replicas of shard {}. A false confirmation of the metadata shard has discarded their moves",
               map.getEpoch(),
               shard.shardId());
         }

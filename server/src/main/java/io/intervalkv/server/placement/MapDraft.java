@@ -132,6 +132,26 @@ public final class MapDraft {
     putNode(node.withNodeId(++lastNodeId));
   }
 
+  /**
+   * Repeats the addition of a discarded map's {@code node}, and the increase of its loop count,
+   * unless its id or address has been used since. Nodes must arrive in the order of their ids.
+   */
+  void restoreNode(NodeInfo node) {
+    NodeInfo member =
+        nodes.values().stream()
+            .filter(other -> other.address().equals(node.address()))
+            .findAny()
+            .orElse(null);
+    if (member == null && node.nodeId() > lastNodeId) {
+      lastNodeId = node.nodeId();
+      putNode(node);
+    } else if (member != null
+        && member.nodeId() == node.nodeId()
+        && member.loopCount() < node.loopCount()) {
+      putNode(member.withLoopCount(node.loopCount()));
+    }
+  }
+
   void putNode(NodeInfo node) {
     isChanged |= !node.equals(nodes.put(node.nodeId(), node));
   }

@@ -9,6 +9,8 @@ import io.intervalkv.protocol.message.Request;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the requests of administrators and nodes to a draft. Each one is idempotent. */
@@ -52,8 +54,49 @@ public final class MembershipChanges {
           draft.putShard(shard.endMove(report.isCompleted()));
         }
       }
+      case Request.ReportVoters report -> {
+        return adoptVoters(draft, report);
+      }
     }
     return null;
+  }
+
+  /**
+   * If a voter's node cannot be listed, this only raises the generation, so that the leader moves
+   * that replica back. Its node then deletes it, which only a minority may do.
+   */
+  private static @Nullable String adoptVoters(MapDraft draft, Request.ReportVoters report) {
+    ShardInfo shard = draft.findShard(report.shardId());
+    if (shard == null || report.generation() <= shard.generation()) {
+      return null;
+    }
+    if (Set.copyOf(report.voters()).size() != shard.replicas().size()) {
+      return "shard %d cannot have the voters %s".formatted(shard.shardId(), report.voters());
+    }
+    report.nodes().forEach(draft::restoreNode);
+    List<Integer> keptIds = shard.replicas().stream().filter(report.voters()::contains).toList();
+    List<Integer> replicas;
+    if (report.voters().stream()
+        .allMatch(id -> keptIds.contains(id) || hasSameHost(draft, report, id))) {
+      replicas = Stream.concat(keptIds.stream(), report.voters().stream()).distinct().toList();
+    } else if (2 * keptIds.size() > shard.replicas().size()) {
+      replicas = shard.replicas();
+    } else {
+      return "the map lacks the nodes of most voters of shard " + shard.shardId();
+    }
+    draft.putShard(
+        new ShardInfo(shard.shardId(), shard.range(), replicas, null, report.generation() + 1));
+    return null;
+  }
+
+  /** After a discarded addition, another node may have received the same id. */
+  private static boolean hasSameHost(MapDraft draft, Request.ReportVoters report, int endpoint) {
+    NodeInfo host = draft.findNode(Endpoints.getNodeId(endpoint));
+    return host != null
+        && Endpoints.getLoopIndex(endpoint) < host.loopCount()
+        && report.nodes().stream()
+            .anyMatch(
+                node -> node.nodeId() == host.nodeId() && node.address().equals(host.address()));
   }
 
   private static @Nullable String findLoopCountError(int loopCount) {

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.raft.FollowerStatus;
+import io.intervalkv.raft.HistoryNumbers;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.raft.RaftReplica;
@@ -51,6 +52,7 @@ final class ReplicaMover {
   private final MemberPeers peers;
   private final TransferSource transfers;
   private final MetadataReporter reporter;
+  private final MapCorrector corrector;
 
   /** An entry that was appended after the target had left recovery mode, or 0. */
   private long markerIndex;
@@ -70,6 +72,7 @@ final class ReplicaMover {
     this.raft = raft;
     this.peers = peers;
     this.reporter = new MetadataReporter(environment);
+    this.corrector = new MapCorrector(environment, raft, reporter);
   }
 
   /** Called on each tick of a serving leader. */
@@ -88,6 +91,8 @@ final class ReplicaMover {
       transferLeadership(shard, nowNanos);
     } else if (membership.isJoint()) {
       changeMembership(membership.finishReplacement(), "move_joint_exits");
+    } else if (corrector.tryCorrectMap(shard.shardId(), membership, nowNanos)) {
+      restartObservation();
     } else if (discardedMove != null) {
       repeatMove(discardedMove, membership, nowNanos);
     } else if (move != null && membership.generation() <= shard.generation()) {
@@ -140,6 +145,17 @@ final class ReplicaMover {
         && move.target() == receiverId
         && message instanceof RaftMessage.VoteRequest request
         && request.generation() < getStartGeneration(shard, move);
+  }
+
+  /**
+   * Returns whether {@code message} belongs to an earlier history than that of this replica's
+   * leader, which informs all members itself. The targets of discarded moves must not learn the
+   * term from a reply: as a majority, they would elect a leader of an even later history.
+   */
+  boolean isFromDiscardedHistory(RaftMessage message) {
+    return HistoryNumbers.getHistoryNumber(message.term())
+            < HistoryNumbers.getHistoryNumber(raft.getTerm())
+        && raft.getLeaderId() != Endpoints.NONE;
   }
 
   /**

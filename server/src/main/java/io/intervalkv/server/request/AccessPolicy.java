@@ -73,6 +73,7 @@ public final class AccessPolicy {
           Request.ReportRelease _,
           Request.RaiseLoopCount _,
           Request.UpdateTicket _,
+          Request.ReportVoters _,
           Request.ReportMove _ ->
           AccessRole.NODE;
     };

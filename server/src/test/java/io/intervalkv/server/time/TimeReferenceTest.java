@@ -129,6 +129,11 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
     ShardRequester requester =
         new ShardRequester() {
           @Override
+          public ClusterMap getClusterMap() {
+            throw new AssertionError("a reference uses the map of its log");
+          }
+
+          @Override
           public void sendRequest(
               int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
             loop.execute(() -> handler.handleReply(new Reply.VersionReply(SHARD_VERSION)));

@@ -1,5 +1,6 @@
 package io.intervalkv.transport.routing;
 
+import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -38,6 +39,9 @@ public interface ShardRequester {
       return TransactionTrace.NONE;
     }
   }
+
+  /** Returns the latest map that any source has shown. A node may not have adopted it. */
+  ClusterMap getClusterMap();
 
   /**
    * Sends {@code request}, and repeats it until a leader answers or the monotonic deadline passes.

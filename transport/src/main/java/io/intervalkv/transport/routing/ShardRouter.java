@@ -141,6 +141,7 @@ public final class ShardRouter implements ShardRequester {
     return OwnedIds.createId(loop.getRandom().nextLong(), ownerSeed);
   }
 
+  @Override
   public ClusterMap getClusterMap() {
     return map;
   }
