@@ -46,6 +46,7 @@ final class RequestChannel {
   /** A replaced connection that may only be slow. Its replies count until its requests expire. */
   private @Nullable Connection retiredConnection;
 
+  private EventLoop.@Nullable Timer retirementTimer;
   private long maxDeadlineNanos;
   private int closeCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -198,7 +199,7 @@ final class RequestChannel {
       return;
     }
     retiredConnection = silent;
-    loop.schedule(maxDeadlineNanos - nowNanos, this::closeRetiredConnection);
+    retirementTimer = loop.schedule(maxDeadlineNanos - nowNanos, this::closeRetiredConnection);
     // Only a close makes the transport, also that of a proxy, replace a silent socket.
     connector.connect(address, handshake, new FrameListener()).close();
   }
@@ -206,7 +207,15 @@ final class RequestChannel {
   private void closeRetiredConnection() {
     if (retiredConnection != null) {
       retiredConnection.close();
-      retiredConnection = null;
+    }
+    discardRetiredConnection();
+  }
+
+  private void discardRetiredConnection() {
+    retiredConnection = null;
+    if (retirementTimer != null) {
+      retirementTimer.cancel();
+      retirementTimer = null;
     }
   }
 
@@ -292,7 +301,7 @@ final class RequestChannel {
     @Override
     public void handleClose(String reason, boolean isRefused) {
       if (isRetired()) {
-        retiredConnection = null;
+        discardRetiredConnection();
         return;
       }
       discardConnection();
