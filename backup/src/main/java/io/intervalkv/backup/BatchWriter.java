@@ -23,13 +23,29 @@ final class BatchWriter {
   private final Database database;
   private final TransferSettings settings;
   private final String progressPrefix;
-  private final Throttle throttle;
+  private final Throttle writeThrottle;
+  private final Throttle readThrottle;
 
   BatchWriter(Database database, TransferSettings settings, String jobId) {
+    this(
+        database,
+        settings,
+        jobId,
+        Throttle.createForWrites(database, settings),
+        Throttle.createForReads(database, settings));
+  }
+
+  BatchWriter(
+      Database database,
+      TransferSettings settings,
+      String jobId,
+      Throttle writeThrottle,
+      Throttle readThrottle) {
     this.database = database;
     this.settings = settings;
     this.progressPrefix = "position/" + jobId + "/";
-    this.throttle = Throttle.createForWrites(database, settings);
+    this.writeThrottle = writeThrottle;
+    this.readThrottle = readThrottle;
   }
 
   /** Returns the key of a row that {@link #deleteProgress} deletes. */
@@ -89,14 +105,14 @@ final class BatchWriter {
   private void writeBatch(
       Batch batch, List<Key> prefetchedKeys, Consumer<Transaction> rowWriter, long maxPosition)
       throws InterruptedException {
-    long writtenBytes = Row.sumSizeBytes(batch.rows());
-    throttle.waitForBatch(batch.rows().size(), writtenBytes);
+    writeThrottle.waitForBatch(batch.rows().size(), Row.sumSizeBytes(batch.rows()));
+    readThrottle.waitForBatch(0, 0);
     ReadMeter meter = new ReadMeter(batch);
     try {
       commitBatch(batch, prefetchedKeys, rowWriter, maxPosition, meter);
     } finally {
-      // The next batch waits for the bytes by which the existing values were larger.
-      throttle.reserveBatch(0, Math.max(0, meter.getByteCount() - writtenBytes), System.nanoTime());
+      // The next batch waits for the existing values, whose size is known only now.
+      readThrottle.reserveBatch(0, meter.getByteCount(), System.nanoTime());
     }
   }
 

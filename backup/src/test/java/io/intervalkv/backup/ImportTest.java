@@ -224,6 +224,22 @@ class ImportTest extends ClusterFixture {
   }
 
   @Test
+  void chargesExistingValuesToTheRateOfReads() throws Exception {
+    Row row = ROWS.getFirst();
+    writeValues(List.of(row), 1 << 20);
+    double mibPerHour = 1.0 / 3600;
+    Throttle writeThrottle = new Throttle(1e9, mibPerHour);
+    Throttle readThrottle = new Throttle(1e9, mibPerHour);
+
+    new BatchWriter(database, STARTING, "job", writeThrottle, readThrottle)
+        .writeBatch(new Batch(0, 0, 1, List.of(row)), List.of(row.key()), _ -> {});
+
+    long halfHourNanos = Duration.ofMinutes(30).toNanos();
+    assertThat(writeThrottle.reserveBatch(0, 0, System.nanoTime())).isLessThan(halfHourNanos);
+    assertThat(readThrottle.reserveBatch(0, 0, System.nanoTime())).isGreaterThan(halfHourNanos);
+  }
+
+  @Test
   void limitsByteRateOfTheComparison() throws Exception {
     // Each row is a batch. The last one differs, so only the comparison runs.
     List<Row> rows = new ArrayList<>(writeValues(ROWS.subList(0, 7), 1 << 19));
