@@ -169,7 +169,6 @@ processes oversubscribed the machine and the pacing saw their delays.
 
 ## Left open
 
-- The log's index takes 16 bytes of heap per unsecured entry, without a bound, while one member is down and another is repaired. That was not measured.
 - A receiver sends the keys of the whole shard, so a shard of small rows costs a fraction of its size in the other direction, and a scan on both sides. That was not measured.
 
 ## On machines of one core

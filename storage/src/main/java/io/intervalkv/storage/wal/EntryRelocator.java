@@ -26,6 +26,7 @@ final class EntryRelocator {
   private final SegmentChain segments;
   private final GroupCommitter committer;
   private final BlockingExecutor backgroundExecutor;
+  private final IndexPager pager;
   private boolean isRunning;
 
   EntryRelocator(
@@ -33,7 +34,9 @@ final class EntryRelocator {
       LogState state,
       SegmentChain segments,
       GroupCommitter committer,
-      BlockingExecutor backgroundExecutor) {
+      BlockingExecutor backgroundExecutor,
+      IndexPager pager) {
+    this.pager = pager;
     this.settings = settings;
     this.state = state;
     this.segments = segments;
@@ -73,13 +76,15 @@ final class EntryRelocator {
     private final int groupId;
     private final GroupLog group;
     private final long requiredAddress;
+    private final long requiredIndex;
     private final GroupLog copy = new GroupLog();
 
     Relocation(int groupId, GroupLog group) {
       this.groupId = groupId;
       this.group = group;
       requiredAddress = group.getRequiredAddress();
-      long baseIndex = group.getFirstUnflushedIndex() - 1;
+      requiredIndex = group.getFirstUnflushedIndex();
+      long baseIndex = requiredIndex - 1;
       copy.resetTo(new LogPosition(baseIndex, group.getTerm(baseIndex)));
     }
 
@@ -88,7 +93,13 @@ final class EntryRelocator {
         isRunning = false;
         return;
       }
-      if (group.getAddress(copy.getLastIndex() + 1) >= segments.getDurableAddress()) {
+      long firstIndex = copy.getLastIndex() + 1;
+      if (!group.isEntryLocated(firstIndex)) {
+        pager.loadPage(
+            groupId, group, firstIndex, this::readNextEntries, () -> copyEntries(List.of()));
+        return;
+      }
+      if (group.getAddress(firstIndex) >= segments.getDurableAddress()) {
         committer.runAfterDurable(this::readNextEntries);
         return;
       }
@@ -97,8 +108,8 @@ final class EntryRelocator {
               segments,
               groupId,
               group,
-              copy.getLastIndex() + 1,
-              group.getLastIndex(),
+              firstIndex,
+              group.getLastLocatedIndex(firstIndex),
               getStepBytes());
       backgroundExecutor.submit(
           read::loadEntries, entries -> copyEntries(read.finishRead(entries)));
@@ -123,7 +134,7 @@ final class EntryRelocator {
           break;
         }
         copyEntry(entry);
-        cachedBytes += group.getUncompressedSize(index);
+        cachedBytes += copy.getUncompressedSize(index);
       }
       if (copy.getLastIndex() == previousIndex) {
         isRunning = false;
@@ -144,6 +155,7 @@ final class EntryRelocator {
     }
 
     private void copyEntry(LogEntry entry) {
+      pager.evictPageIfFull(groupId, copy);
       BinaryWriter writer = committer.startGroupRecord(groupId);
       long address = committer.getNextRecordAddress();
       int start = writer.getSize();
@@ -158,6 +170,7 @@ final class EntryRelocator {
     private boolean hasGroupChanged() {
       return !group.equals(state.groups.get(groupId))
           || group.getRequiredAddress() != requiredAddress
+          || group.getFirstUnflushedIndex() != requiredIndex
           || !group.canAppendAt(copy.getLastIndex() + 1, copy.getLastPosition().term())
           || !group.containsEntry(copy.getLastIndex() + 1);
     }

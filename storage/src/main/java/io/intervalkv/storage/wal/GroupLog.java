@@ -9,11 +9,29 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The in-memory state of one group: its hard state, and the address and sizes of each stored entry
- * (16 bytes per entry). An address is an offset in the concatenated batches of all segments.
+ * The in-memory state of one group: its hard state, and the address and sizes of its stored
+ * entries. An address is an offset in the concatenated batches of all segments. The latest entries
+ * are <em>resident</em>. For the others it keeps only a reference to their {@link IndexPager page}.
  */
 final class GroupLog {
+  /** The memory of a resident entry. */
+  static final int ENTRY_BYTES = Long.BYTES + 2 * Integer.BYTES;
+
+  private static final int REFERENCE_BYTES = 104;
   private static final int INITIAL_CAPACITY = 16;
+
+  /**
+   * A page, all of whose entries are in the segment of {@code firstAddress}.
+   *
+   * @param unstoredPage is set instead of a record if recovery has not found the page's record. Its
+   *     entries may then be in several segments
+   */
+  record PageReference(
+      long firstAddress,
+      long uncompressedBytes,
+      long recordAddress,
+      int recordSize,
+      @Nullable IndexPage unstoredPage) {}
 
   HardState hardState = HardState.INITIAL;
 
@@ -38,7 +56,17 @@ final class GroupLog {
   /** The first index of each run of equal terms, from {@link #baseIndex} on. */
   private final TreeMap<Long, Long> termsByFirstIndex = new TreeMap<>();
 
-  // Ring buffers whose capacity is a power of two.
+  /** Each page ends before the next one, or before {@link #firstResidentIndex}. */
+  private TreeMap<Long, PageReference> pagesByFirstIndex = new TreeMap<>();
+
+  private long firstResidentIndex = 1;
+
+  // The page that was loaded last, and the range of indexes for which it is valid.
+  private @Nullable IndexPage cachedPage;
+  private long firstCachedIndex;
+  private long lastCachedIndex;
+
+  // Ring buffers of the resident entries, whose capacity is a power of two.
   private long[] addresses = new long[INITIAL_CAPACITY];
   private int[] recordSizes = new int[INITIAL_CAPACITY];
   private int[] uncompressedSizes = new int[INITIAL_CAPACITY];
@@ -82,34 +110,85 @@ final class GroupLog {
         : Objects.requireNonNull(termsByFirstIndex.floorEntry(index)).getValue();
   }
 
+  long getFirstResidentIndex() {
+    return firstResidentIndex;
+  }
+
+  /** Returns whether the address and sizes of the stored entry at {@code index} are in memory. */
+  boolean isEntryLocated(long index) {
+    return index >= firstResidentIndex || findLoadedPage(index) != null;
+  }
+
+  /** Returns an index through which all entries from the located {@code index} on are located. */
+  long getLastLocatedIndex(long index) {
+    return index >= firstResidentIndex ? lastIndex : getPageEndIndex(index) - 1;
+  }
+
+  /** Requires {@link #isEntryLocated}, as do the sizes. */
   long getAddress(long index) {
-    return addresses[getSlot(index, addresses.length)];
+    if (index >= firstResidentIndex) {
+      return addresses[getSlot(index, addresses.length)];
+    }
+    IndexPage page = Objects.requireNonNull(findLoadedPage(index));
+    return page.addresses[page.getOffset(index)];
   }
 
   int getRecordSize(long index) {
-    return recordSizes[getSlot(index, recordSizes.length)];
+    if (index >= firstResidentIndex) {
+      return recordSizes[getSlot(index, recordSizes.length)];
+    }
+    IndexPage page = Objects.requireNonNull(findLoadedPage(index));
+    return page.recordSizes[page.getOffset(index)];
   }
 
   /** Returns about the memory that the entry takes once it is read. */
   int getUncompressedSize(long index) {
-    return uncompressedSizes[getSlot(index, uncompressedSizes.length)];
+    if (index >= firstResidentIndex) {
+      return uncompressedSizes[getSlot(index, uncompressedSizes.length)];
+    }
+    IndexPage page = Objects.requireNonNull(findLoadedPage(index));
+    return page.uncompressedSizes[page.getOffset(index)];
   }
 
-  /** Returns the address of the first entry that is not flushed, or {@link Long#MAX_VALUE}. */
+  /**
+   * Returns an address in the segment of the first entry that is not flushed, at or before that
+   * entry, or {@link Long#MAX_VALUE}.
+   */
   long getRequiredAddress() {
     long index = getFirstUnflushedIndex();
-    return index <= lastIndex ? getAddress(index) : Long.MAX_VALUE;
+    return index <= lastIndex ? getMinAddress(index) : Long.MAX_VALUE;
   }
 
   long getFirstUnflushedIndex() {
     return Math.max(flushedIndex, baseIndex) + 1;
   }
 
-  /** Returns the size without compression, which is also that of a copy. */
+  /**
+   * Returns the size without compression, which is also that of a copy. A page counts in full if it
+   * has an unflushed entry.
+   */
   long countUnflushedBytes() {
     long sizeBytes = 0;
-    for (long index = getFirstUnflushedIndex(); index <= lastIndex; index++) {
+    long firstIndex = getFirstUnflushedIndex();
+    if (firstIndex < firstResidentIndex) {
+      for (PageReference page :
+          pagesByFirstIndex.tailMap(pagesByFirstIndex.floorKey(firstIndex)).values()) {
+        sizeBytes += page.uncompressedBytes();
+      }
+    }
+    for (long index = Math.max(firstIndex, firstResidentIndex); index <= lastIndex; index++) {
       sizeBytes += getUncompressedSize(index);
+    }
+    return sizeBytes;
+  }
+
+  /** Returns the approximate memory of the resident entries and the references to pages. */
+  long countIndexBytes() {
+    long sizeBytes = (long) addresses.length * ENTRY_BYTES;
+    for (PageReference reference : pagesByFirstIndex.values()) {
+      IndexPage page = reference.unstoredPage();
+      sizeBytes +=
+          REFERENCE_BYTES + (page == null ? 0 : (long) page.addresses.length * ENTRY_BYTES);
     }
     return sizeBytes;
   }
@@ -117,6 +196,9 @@ final class GroupLog {
   /** Takes over the entries of {@code source}, which has the same last position. */
   void adoptEntries(GroupLog source) {
     baseIndex = source.baseIndex;
+    pagesByFirstIndex = source.pagesByFirstIndex;
+    firstResidentIndex = source.firstResidentIndex;
+    cachedPage = null;
     addresses = source.addresses;
     recordSizes = source.recordSizes;
     uncompressedSizes = source.uncompressedSizes;
@@ -131,9 +213,12 @@ final class GroupLog {
       lastIndex = index - 1;
       lastUnloadedIndex = Math.min(lastUnloadedIndex, lastIndex);
       termsByFirstIndex.tailMap(index, true).clear();
+      pagesByFirstIndex.tailMap(index, true).clear();
+      firstResidentIndex = Math.min(firstResidentIndex, index);
+      cachedPage = null;
     }
-    if (index - baseIndex > addresses.length) {
-      doubleCapacity();
+    if (index - firstResidentIndex >= addresses.length) {
+      resizeBuffers(2 * addresses.length);
     }
     if (term != lastTerm) {
       termsByFirstIndex.put(index, term);
@@ -154,30 +239,133 @@ final class GroupLog {
     lastTerm = position.term();
     termsByFirstIndex.clear();
     termsByFirstIndex.put(baseIndex, lastTerm);
+    pagesByFirstIndex.clear();
+    cachedPage = null;
+    setFirstResidentIndex(baseIndex + 1);
   }
 
+  /** Drops the entries before the segment that starts at {@code address}. */
   void dropEntriesBelow(long address) {
-    long droppedIndex = baseIndex;
-    long retainedIndex = lastIndex + 1;
-    while (retainedIndex - droppedIndex > 1) {
-      long middleIndex = (droppedIndex + retainedIndex) >>> 1;
-      if (getAddress(middleIndex) < address) {
-        droppedIndex = middleIndex;
-      } else {
-        retainedIndex = middleIndex;
-      }
-    }
-    baseIndex = droppedIndex;
+    baseIndex = findLastIndexBelow(address);
     termsByFirstIndex.put(baseIndex, getTerm(baseIndex));
     termsByFirstIndex.headMap(baseIndex, false).clear();
+    if (baseIndex + 1 >= firstResidentIndex) {
+      pagesByFirstIndex.clear();
+      cachedPage = null;
+      setFirstResidentIndex(baseIndex + 1);
+    } else {
+      pagesByFirstIndex.headMap(pagesByFirstIndex.floorKey(baseIndex + 1), false).clear();
+    }
   }
 
-  private void doubleCapacity() {
-    long[] newAddresses = new long[2 * addresses.length];
-    int[] newRecordSizes = new int[newAddresses.length];
-    int[] newUncompressedSizes = new int[newAddresses.length];
-    for (long index = baseIndex + 1; index <= lastIndex; index++) {
-      int slot = getSlot(index, newAddresses.length);
+  /**
+   * Returns the index of the last entry before {@code address}, which is the start or the end of a
+   * segment, or else the base index.
+   */
+  long findLastIndexBelow(long address) {
+    long lowerIndex = baseIndex;
+    long upperIndex = lastIndex + 1;
+    while (upperIndex - lowerIndex > 1) {
+      long middleIndex = (lowerIndex + upperIndex) >>> 1;
+      if (getMinAddress(middleIndex) < address) {
+        lowerIndex = middleIndex;
+      } else {
+        upperIndex = middleIndex;
+      }
+    }
+    return lowerIndex;
+  }
+
+  /** Returns a page of the resident entries from {@code fromIndex} through {@code toIndex}. */
+  IndexPage copyPage(long fromIndex, long toIndex) {
+    IndexPage page = new IndexPage(fromIndex, Math.toIntExact(toIndex - fromIndex + 1));
+    for (int offset = 0; offset < page.addresses.length; offset++) {
+      page.addresses[offset] = getAddress(fromIndex + offset);
+      page.recordSizes[offset] = getRecordSize(fromIndex + offset);
+      page.uncompressedSizes[offset] = getUncompressedSize(fromIndex + offset);
+    }
+    return page;
+  }
+
+  /**
+   * Replaces the resident entries of {@code page} with a reference to its record. Does nothing
+   * unless the page describes exactly those, which recovery cannot assume: it may have skipped
+   * damage, or kept the originals of a copy.
+   */
+  void evictPage(IndexPage page, long recordAddress, int recordSize) {
+    long firstIndex = Math.max(page.firstIndex, firstResidentIndex);
+    if (page.getLastIndex() < firstIndex || page.getLastIndex() > lastIndex) {
+      return;
+    }
+    for (long index = firstIndex; index <= page.getLastIndex(); index++) {
+      int offset = page.getOffset(index);
+      if (page.addresses[offset] != getAddress(index)
+          || page.recordSizes[offset] != getRecordSize(index)
+          || page.uncompressedSizes[offset] != getUncompressedSize(index)) {
+        return;
+      }
+    }
+    if (firstIndex > firstResidentIndex) {
+      IndexPage skipped = copyPage(firstResidentIndex, firstIndex - 1);
+      pagesByFirstIndex.put(
+          firstResidentIndex,
+          new PageReference(skipped.addresses[0], skipped.countUncompressedBytes(), 0, 0, skipped));
+    }
+    pagesByFirstIndex.put(
+        firstIndex,
+        new PageReference(
+            page.addresses[0], page.countUncompressedBytes(), recordAddress, recordSize, null));
+    setFirstResidentIndex(page.getLastIndex() + 1);
+  }
+
+  /** Returns the page of the stored entry at {@code index}, which is not resident. */
+  PageReference findPage(long index) {
+    return Objects.requireNonNull(pagesByFirstIndex.floorEntry(index)).getValue();
+  }
+
+  /** Locates the entries of {@code page}, if {@code index} still belongs to {@code reference}. */
+  void cachePage(long index, PageReference reference, IndexPage page) {
+    if (containsEntry(index) && index < firstResidentIndex && findPage(index).equals(reference)) {
+      cachedPage = page;
+      firstCachedIndex = Objects.requireNonNull(pagesByFirstIndex.floorKey(index));
+      lastCachedIndex = getPageEndIndex(index) - 1;
+    }
+  }
+
+  private @Nullable IndexPage findLoadedPage(long index) {
+    return cachedPage != null && index >= firstCachedIndex && index <= lastCachedIndex
+        ? cachedPage
+        : findPage(index).unstoredPage();
+  }
+
+  private long getPageEndIndex(long index) {
+    return Objects.requireNonNullElse(pagesByFirstIndex.higherKey(index), firstResidentIndex);
+  }
+
+  /** Returns an address in the segment of the stored entry at {@code index}, at or before it. */
+  private long getMinAddress(long index) {
+    if (index >= firstResidentIndex) {
+      return getAddress(index);
+    }
+    PageReference page = findPage(index);
+    return page.unstoredPage() == null ? page.firstAddress() : getAddress(index);
+  }
+
+  private void setFirstResidentIndex(long index) {
+    firstResidentIndex = index;
+    int residentCount = Math.toIntExact(lastIndex + 1 - index);
+    int capacity = Math.max(INITIAL_CAPACITY, 4 * Integer.highestOneBit(residentCount));
+    if (capacity < addresses.length) {
+      resizeBuffers(capacity);
+    }
+  }
+
+  private void resizeBuffers(int capacity) {
+    long[] newAddresses = new long[capacity];
+    int[] newRecordSizes = new int[capacity];
+    int[] newUncompressedSizes = new int[capacity];
+    for (long index = firstResidentIndex; index <= lastIndex; index++) {
+      int slot = getSlot(index, capacity);
       newAddresses[slot] = getAddress(index);
       newRecordSizes[slot] = getRecordSize(index);
       newUncompressedSizes[slot] = getUncompressedSize(index);

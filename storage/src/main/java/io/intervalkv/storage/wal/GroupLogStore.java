@@ -23,6 +23,7 @@ final class GroupLogStore implements RaftLogStore {
   private final BlockingExecutor backgroundExecutor;
   private final ReplayLimiter replayLimiter;
   private final PayloadCompressor compressor;
+  private final IndexPager pager;
   private PayloadLayout layout = (_, _) -> {};
   private boolean isRemoved;
 
@@ -33,7 +34,9 @@ final class GroupLogStore implements RaftLogStore {
       SegmentChain segments,
       BlockingExecutor backgroundExecutor,
       ReplayLimiter replayLimiter,
-      PayloadCompressor compressor) {
+      PayloadCompressor compressor,
+      IndexPager pager) {
+    this.pager = pager;
     this.compressor = compressor;
     this.replayLimiter = replayLimiter;
     this.groupId = groupId;
@@ -51,6 +54,7 @@ final class GroupLogStore implements RaftLogStore {
               .formatted(groupId, entry.index(), group.getBaseIndex(), group.getLastIndex()));
     }
     BinaryWriter writer = startRecord();
+    pager.evictPageIfFull(groupId, group);
     long address = committer.getNextRecordAddress();
     int start = writer.getSize();
     long previousTerm = group.getTerm(entry.index() - 1);
@@ -107,10 +111,18 @@ final class GroupLogStore implements RaftLogStore {
       long firstIndex, long lastIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
     if (!group.containsEntry(firstIndex)) {
       backgroundExecutor.submit(List::of, callback);
+    } else if (!group.isEntryLocated(firstIndex)) {
+      pager.loadPage(
+          groupId,
+          group,
+          firstIndex,
+          () -> readEntries(firstIndex, lastIndex, maxBytes, callback),
+          () -> callback.accept(List.of()));
     } else if (group.getAddress(firstIndex) >= segments.getDurableAddress()) {
       runAfterDurable(() -> readEntries(firstIndex, lastIndex, maxBytes, callback));
     } else {
-      EntryRead read = new EntryRead(segments, groupId, group, firstIndex, lastIndex, maxBytes);
+      long endIndex = Math.min(lastIndex, group.getLastLocatedIndex(firstIndex));
+      EntryRead read = new EntryRead(segments, groupId, group, firstIndex, endIndex, maxBytes);
       backgroundExecutor.submit(
           read::loadEntries,
           entries -> {

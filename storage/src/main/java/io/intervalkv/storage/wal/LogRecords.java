@@ -36,7 +36,9 @@ final class LogRecords {
     /** The last record of a batch: the CRC-32 of its records, for {@link BitCorrection}. */
     SECOND_CHECKSUM,
     /** Is like {@link #ENTRY}, with a {@link CompressedPayload}. */
-    COMPRESSED_ENTRY
+    COMPRESSED_ENTRY,
+    /** An {@link IndexPage} of earlier entries of a group, or of its copy. */
+    INDEX_PAGE
   }
 
   private static final RecordType[] RECORD_TYPES = RecordType.values();
@@ -153,6 +155,26 @@ final class LogRecords {
     return new LogEntry(index, term, entryType, payload);
   }
 
+  /** Has its own checksum, like an entry, so that its damage affects no other record. */
+  static void writeIndexPage(BinaryWriter writer, int groupId, byte[] encodedPage) {
+    int start = writer.getSize();
+    writer.writeEnum(RecordType.INDEX_PAGE);
+    writer.writeVarLong(groupId);
+    writer.writeBytes(encodedPage);
+    finishEntry(writer, start);
+  }
+
+  /** Verifies and decodes the record of a page of {@code groupId}. */
+  static IndexPage readIndexPage(byte[] record, int groupId, long recordAddress) {
+    BinaryReader reader = new BinaryReader(record, 0, record.length - Integer.BYTES);
+    if (!hasValidChecksum(record, 0, record.length)
+        || reader.readEnum(RECORD_TYPES) != RecordType.INDEX_PAGE
+        || reader.readVarInt() != groupId) {
+      throw new MalformedDataException("an index page of group " + groupId + " is damaged");
+    }
+    return IndexPage.decode(reader.readBytes(), recordAddress);
+  }
+
   static void writeHardState(BinaryWriter writer, int groupId, HardState state) {
     writer.writeEnum(RecordType.HARD_STATE);
     writer.writeVarLong(groupId);
@@ -250,6 +272,7 @@ final class LogRecords {
       switch (type) {
         case ENTRY, COPIED_ENTRY, COMPRESSED_ENTRY ->
             replayEntry(reader, address, endAddress, state, filter, type);
+        case INDEX_PAGE -> replayIndexPage(reader, address, endAddress, state, filter);
         case ADOPT_COPY -> replayAdoption(state.getOrCreateGroup(reader.readVarInt()));
         case HARD_STATE -> {
           GroupLog group = state.getOrCreateGroup(reader.readVarInt());
@@ -297,6 +320,21 @@ final class LogRecords {
         && copy.getLastPosition().equals(group.getLastPosition())
         && copy.getBaseIndex() <= group.getBaseIndex()) {
       group.adoptEntries(copy);
+    }
+  }
+
+  private static void replayIndexPage(
+      BinaryReader reader, long address, long endAddress, LogState state, EntryFilter filter) {
+    GroupLog group = state.groups.get(reader.readVarInt());
+    byte[] encodedPage = reader.readBytes();
+    reader.skipBytes(Integer.BYTES);
+    int recordSize = (int) (endAddress - reader.getRemainingBytes() - address);
+    if (filter.isIntact(address, recordSize) && group != null) {
+      IndexPage page = IndexPage.decode(encodedPage, address);
+      group.evictPage(page, address, recordSize);
+      if (group.copy != null) {
+        group.copy.evictPage(page, address, recordSize);
+      }
     }
   }
 

@@ -11,13 +11,15 @@ package io.intervalkv.storage.wal;
  *     batches share one.
  * @param maxLoadedBytes how much of the unflushed entries recovery keeps in memory
  * @param maxDictionaryBytes the memory for the values against which later ones are compressed
+ * @param maxIndexBytes the memory for the addresses of the latest entries
  */
 public record LogSettings(
     int segmentBytes,
     long retainedBytes,
     int sectorBytes,
     long maxLoadedBytes,
-    int maxDictionaryBytes) {
+    int maxDictionaryBytes,
+    long maxIndexBytes) {
   public static final int MIN_SEGMENT_BYTES = 512;
   public static final LogSettings DEFAULT = new LogSettings(32 << 20, 256 << 20);
 
@@ -26,6 +28,7 @@ public record LogSettings(
 
   private static final int MIN_SCALED_SECTOR_BYTES = 64;
   private static final long DEFAULT_MAX_LOADED_BYTES = 4 << 20;
+  private static final long DEFAULT_MAX_INDEX_BYTES = 64 << 20;
   private static final int MIN_SECTORS_PER_SEGMENT = 128;
 
   public LogSettings {
@@ -55,17 +58,28 @@ public record LogSettings(
             MIN_SCALED_SECTOR_BYTES,
             MAX_SECTOR_BYTES),
         DEFAULT_MAX_LOADED_BYTES,
-        /* maxDictionaryBytes= */ segmentBytes / 2);
+        /* maxDictionaryBytes= */ segmentBytes / 2,
+        DEFAULT_MAX_INDEX_BYTES);
   }
 
   public LogSettings withSectorBytes(int newSectorBytes) {
     return new LogSettings(
-        segmentBytes, retainedBytes, newSectorBytes, maxLoadedBytes, maxDictionaryBytes);
+        segmentBytes,
+        retainedBytes,
+        newSectorBytes,
+        maxLoadedBytes,
+        maxDictionaryBytes,
+        maxIndexBytes);
   }
 
   public LogSettings withMaxLoadedBytes(long newMaxLoadedBytes) {
     return new LogSettings(
-        segmentBytes, retainedBytes, sectorBytes, newMaxLoadedBytes, maxDictionaryBytes);
+        segmentBytes,
+        retainedBytes,
+        sectorBytes,
+        newMaxLoadedBytes,
+        maxDictionaryBytes,
+        maxIndexBytes);
   }
 
   /** Returns settings whose dictionary has at most {@code memoryBytes}. */
@@ -75,6 +89,18 @@ public record LogSettings(
         retainedBytes,
         sectorBytes,
         maxLoadedBytes,
-        (int) Math.min(maxDictionaryBytes, memoryBytes));
+        (int) Math.min(maxDictionaryBytes, memoryBytes),
+        maxIndexBytes);
+  }
+
+  /** Returns settings whose index has at most {@code memoryBytes}. */
+  public LogSettings limitIndex(long memoryBytes) {
+    return new LogSettings(
+        segmentBytes,
+        retainedBytes,
+        sectorBytes,
+        maxLoadedBytes,
+        maxDictionaryBytes,
+        Math.min(maxIndexBytes, memoryBytes));
   }
 }

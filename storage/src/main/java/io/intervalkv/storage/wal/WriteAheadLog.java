@@ -43,6 +43,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final GroupCommitter committer;
   private final PayloadCompressor compressor;
   private final LogScrubber scrubber;
+  private final IndexPager pager;
   private final EntryRelocator relocator;
   private final EndRecordFile endRecord;
   private final long initialEndAddress;
@@ -127,7 +128,9 @@ public final class WriteAheadLog implements AutoCloseable {
     scrubber =
         new LogScrubber(
             segments, files, this.backgroundExecutor, () -> saveCheckState(state.checkState));
-    relocator = new EntryRelocator(settings, state, segments, committer, this.backgroundExecutor);
+    pager = new IndexPager(settings, state, segments, committer, this.backgroundExecutor);
+    relocator =
+        new EntryRelocator(settings, state, segments, committer, this.backgroundExecutor, pager);
     long remainingLoadedBytes = settings.maxLoadedBytes();
     for (Map.Entry<Integer, LogPosition> applied : appliedPositions.entrySet()) {
       GroupLog group = state.getOrCreateGroup(applied.getKey());
@@ -212,7 +215,8 @@ public final class WriteAheadLog implements AutoCloseable {
                 segments,
                 backgroundExecutor,
                 replayLimiter,
-                compressor));
+                compressor,
+                pager));
   }
 
   /** Returns the ids of all groups in the log, in ascending order. */
@@ -332,6 +336,11 @@ public final class WriteAheadLog implements AutoCloseable {
     return committer.getPendingBytes();
   }
 
+  /** Returns the approximate memory of the index of all entries. */
+  long countIndexBytes() {
+    return state.groups.values().stream().mapToLong(GroupLog::countIndexBytes).sum();
+  }
+
   /** Returns the age of the sync in flight, or 0 if there is none. */
   public long getInFlightSyncNanos() {
     return committer.getInFlightSyncNanos();
@@ -377,8 +386,12 @@ public final class WriteAheadLog implements AutoCloseable {
     List<LogEntry> entries = new ArrayList<>();
     long nextIndex;
     while ((nextIndex = applied.index() + entries.size() + 1) <= group.getLastIndex()) {
+      if (!group.isEntryLocated(nextIndex)) {
+        pager.loadPageBlocking(groupId, group, nextIndex);
+      }
+      long lastIndex = group.getLastLocatedIndex(nextIndex);
       EntryRead read =
-          new EntryRead(segments, groupId, group, nextIndex, Long.MAX_VALUE, RECOVERY_READ_BYTES);
+          new EntryRead(segments, groupId, group, nextIndex, lastIndex, RECOVERY_READ_BYTES);
       for (LogEntry entry : read.readAllEntries()) {
         entries.add(arePayloadsLoaded ? entry : RecoveredLog.removePayload(entry));
       }

@@ -15,10 +15,13 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two groups flush nothing, while a third one writes many times the retained bytes. */
+@ParameterizedClass(name = "maxIndexBytes={0}")
+@ValueSource(longs = {1 << 20, 256})
 class StalledGroupTest {
-  private static final LogSettings SETTINGS = new LogSettings(1024, 2048);
   private static final int ACTIVE_GROUP_ID = 9;
   private static final int PAYLOAD_BYTES = 200;
   private static final HardState HARD_STATE = new HardState(1000, 2);
@@ -27,7 +30,13 @@ class StalledGroupTest {
   private final Map<Integer, List<LogEntry>> stalledEntries = new TreeMap<>();
   private final Map<Integer, LogPosition> appliedPositions = new TreeMap<>();
   private InMemoryDirectory directory = new InMemoryDirectory(0);
-  private WriteAheadLog log = scheduler.openLog(directory, SETTINGS, Map.of());
+  private final LogSettings settings;
+  private WriteAheadLog log;
+
+  StalledGroupTest(long maxIndexBytes) {
+    settings = new LogSettings(1024, 2048).limitIndex(maxIndexBytes);
+    log = scheduler.openLog(directory, settings, Map.of());
+  }
 
   @Test
   void boundsTheLog() {
@@ -126,7 +135,7 @@ class StalledGroupTest {
 
   private void createStalledGroups(long seed) {
     directory = new InMemoryDirectory(seed);
-    log = scheduler.openLog(directory, SETTINGS, Map.of());
+    log = scheduler.openLog(directory, settings, Map.of());
     appliedPositions.put(ACTIVE_GROUP_ID, LogPosition.START);
     for (int groupId = 1; groupId <= 2; groupId++) {
       appliedPositions.put(groupId, LogPosition.START);
@@ -160,7 +169,11 @@ class StalledGroupTest {
     stalledEntries.forEach(
         (groupId, entries) ->
             log.getLogStore(groupId)
-                .setEntryCache(index -> entries.get((int) (index - entries.getFirst().index()))));
+                .setEntryCache(
+                    index ->
+                        index < entries.getFirst().index()
+                            ? null
+                            : entries.get((int) (index - entries.getFirst().index()))));
   }
 
   private void appendStalledEntry(int groupId) {
@@ -204,7 +217,7 @@ class StalledGroupTest {
 
   private void restartAndVerify() {
     directory.simulatePowerLoss();
-    log = scheduler.openLog(directory, SETTINGS, appliedPositions);
+    log = scheduler.openLog(directory, settings, appliedPositions);
     stalledEntries.forEach(
         (groupId, entries) -> {
           RecoveredLog recovered = log.takeRecoveredLog(groupId);

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs random operations, task orders, I/O failures, process kills and power losses. Each recovery
@@ -33,14 +33,14 @@ class WriteAheadLogModelTest {
   /** The term of this group counts the operations, which identifies the recovered prefix. */
   private static final int COUNTER_GROUP_ID = 99;
 
-  @ParameterizedTest(name = "isCompressed={0}")
-  @ValueSource(booleans = {false, true})
-  void recoversEveryDurableOperation(boolean isCompressed) {
+  @ParameterizedTest(name = "isCompressed={0}, maxIndexBytes={1}")
+  @CsvSource({"false, 1000000", "true, 1000000", "false, 0", "true, 512"})
+  void recoversEveryDurableOperation(boolean isCompressed, long maxIndexBytes) {
     long failedRecoveryCount = 0;
     long truncatedReadCount = 0;
     long lostOperationCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      Scenario scenario = new Scenario(seed, isCompressed);
+      Scenario scenario = new Scenario(seed, isCompressed, maxIndexBytes);
       try {
         scenario.runScenario();
       } catch (RuntimeException | AssertionError | InvariantViolationError failure) {
@@ -96,11 +96,13 @@ class WriteAheadLogModelTest {
     int truncatedReadCount;
     int lostOperationCount;
 
-    Scenario(long seed, boolean isCompressed) {
+    Scenario(long seed, boolean isCompressed, long maxIndexBytes) {
       this.isCompressed = isCompressed;
       random = new SplittableRandom(seed);
       directory = new InMemoryDirectory(seed);
-      settings = new LogSettings(random.nextInt(512, 4096), random.nextInt(8192));
+      settings =
+          new LogSettings(random.nextInt(512, 4096), random.nextInt(8192))
+              .limitIndex(maxIndexBytes);
       history.add(new Model(Collections.nCopies(GROUP_COUNT, GroupModel.EMPTY), 0));
       for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
         appliedPositions.put(groupId, LogPosition.START);
