@@ -11,6 +11,4 @@ The last one also ended its process.
 
 **Cost.** One open of `/dev/null` per table. A lasting shortage restarts the node up to a minute later.
 
-**Limit.** Another thread can take the descriptor first, and reads open files without a callback (`finishesAReadOnceADescriptorIsFree`).
-Repeating the failed step of a cursor was not tried: a wrong position would skip a row, which is worse than a restart.
-A new iterator could continue at the last key, but only on the same view. That needs an explicit snapshot, and so RocksDB's mutex, for each read from the disk.
+**Limit.** Another thread can take the descriptor first. [Reads and compactions](read-without-a-descriptor.md) were fixed later.

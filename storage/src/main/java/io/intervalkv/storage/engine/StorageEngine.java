@@ -24,7 +24,8 @@ public interface StorageEngine extends EngineReader, AutoCloseable {
 
   /**
    * Opens a cursor on {@link KeySpace#ROWS} that uses bloom filters. The {@code startKey} and
-   * {@code endKey} of each seek must share their first {@link #ROW_PREFIX_BYTES} bytes.
+   * {@code endKey} of each seek must share their first {@link #ROW_PREFIX_BYTES} bytes. Each step
+   * may see later batches than the previous one.
    */
   EngineCursor openRowLookupCursor();
 

@@ -1,7 +1,7 @@
 package io.intervalkv.storage.file;
 
 /** A file operation failed, for example because the disk is full. */
-public final class StorageIoException extends RuntimeException {
+public class StorageIoException extends RuntimeException {
   public StorageIoException(String message) {
     super(message);
   }

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.EngineReader;
+import io.intervalkv.storage.engine.ViewLostException;
 import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -246,7 +247,7 @@ final class ReplicaReader {
     return source -> {
       T result;
       try {
-        result = lookup.apply(source);
+        result = applyLookup(lookup, source);
       } catch (CorruptStorageException exception) {
         return () -> {
           releasePin(pin);
@@ -258,6 +259,16 @@ final class ReplicaReader {
         deliverResult(result, callback);
       };
     };
+  }
+
+  private static <S, T> T applyLookup(Function<S, T> lookup, S source) {
+    while (true) {
+      try {
+        return lookup.apply(source);
+      } catch (ViewLostException _) {
+        // Each lookup opens its own cursors, or keeps only the rows that it has completed.
+      }
+    }
   }
 
   private void releasePin(ReadPin pin) {

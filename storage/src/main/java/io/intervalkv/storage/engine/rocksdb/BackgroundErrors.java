@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.CompactionJobInfo;
@@ -16,6 +17,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.TableFileCreationBriefInfo;
 import org.rocksdb.TableFileCreationInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Classifies the failed flushes and compactions of one database.
@@ -23,14 +26,20 @@ import org.rocksdb.TableFileCreationInfo;
  * <p>With {@code paranoid_checks}, one damaged block in a compaction makes the database read-only,
  * and its memtables cannot be flushed any more. Without it, RocksDB retries every failure forever,
  * while flushes and writes wait. So it is off, and this class stops the database after any failure
- * other than damaged input. It compares counts, because the Java binding cannot deliver {@code
- * onBackgroundError} for a flush without a log. As the only listener, it also reports the creation
- * of each table to {@link JobPriorities}.
+ * other than a compaction's damaged input or lack of a descriptor. It compares counts, because the
+ * Java binding cannot deliver {@code onBackgroundError} for a flush without a log. As the only
+ * listener, it also reports the creation of each table to {@link JobPriorities}.
  */
 final class BackgroundErrors extends AbstractEventListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundErrors.class);
+
+  /** The job has then changed nothing. That does not hold for a failure to open a manifest. */
+  private static final Pattern DESCRIPTOR_SHORTAGE =
+      Pattern.compile("\\.(sst|blob): Too many open files");
+
   private final RocksDbEngine engine;
   private final JobPriorities jobPriorities;
-  private final AtomicLong damagedCompactionCount = new AtomicLong();
+  private final AtomicLong toleratedFailureCount = new AtomicLong();
   private final AtomicReference<@Nullable CorruptStorageException> unreportedDamage =
       new AtomicReference<>();
   private final Map<ByteBuffer, CorruptStorageException> damageByFamilyName =
@@ -55,7 +64,11 @@ final class BackgroundErrors extends AbstractEventListener {
     if (recordStatus(job.status()) instanceof CorruptStorageException exception) {
       unreportedDamage.set(exception);
       damageByFamilyName.put(ByteBuffer.wrap(job.columnFamilyName()), exception);
-      damagedCompactionCount.incrementAndGet();
+      toleratedFailureCount.incrementAndGet();
+    } else if (job.status().getCode() == Status.Code.IOError
+        && DESCRIPTOR_SHORTAGE.matcher(String.valueOf(job.status().getState())).find()) {
+      LOGGER.warn("A compaction of {} is repeated: {}", engine, job.status().getState());
+      toleratedFailureCount.incrementAndGet();
     }
   }
 
@@ -86,7 +99,7 @@ final class BackgroundErrors extends AbstractEventListener {
    */
   void stopAfterFailure(RocksDB database) {
     try {
-      if (database.getLongProperty("rocksdb.background-errors") > damagedCompactionCount.get()) {
+      if (database.getLongProperty("rocksdb.background-errors") > toleratedFailureCount.get()) {
         stopDatabase(database);
       }
     } catch (RocksDBException exception) {

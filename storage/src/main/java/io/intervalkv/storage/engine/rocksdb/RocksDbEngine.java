@@ -11,6 +11,7 @@ import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.ScrubPosition;
 import io.intervalkv.storage.file.ScrubStep;
 import io.intervalkv.storage.file.StorageIoException;
+import io.intervalkv.storage.file.local.DescriptorRetry;
 import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -410,7 +411,8 @@ public final class RocksDbEngine implements StorageEngine {
 
   private byte @Nullable [] readValue(KeySpace keySpace, ReadOptions options, byte[] key) {
     try {
-      return database.get(getColumnFamily(keySpace), options, key);
+      return DescriptorRetry.<byte @Nullable [], RocksDBException>callWithRetry(
+          () -> database.get(getColumnFamily(keySpace), options, key));
     } catch (RocksDBException exception) {
       throw translateException("read", exception);
     }
@@ -434,6 +436,15 @@ public final class RocksDbEngine implements StorageEngine {
 
   @Override
   public boolean hasRowEntries(byte[] startKey, byte[] endKey, int minCount) {
+    try {
+      return DescriptorRetry.callWithRetry(() -> probeRowEntries(startKey, endKey, minCount));
+    } catch (RocksDBException exception) {
+      throw translateException("read", exception);
+    }
+  }
+
+  private boolean probeRowEntries(byte[] startKey, byte[] endKey, int minCount)
+      throws RocksDBException {
     try (Slice upperBound = new Slice(endKey);
         ReadOptions options =
             new ReadOptions()
@@ -451,7 +462,7 @@ public final class RocksDbEngine implements StorageEngine {
       if (isIncomplete(exception)) {
         return true;
       }
-      throw translateException("read", exception);
+      throw exception;
     }
   }
 
@@ -635,6 +646,18 @@ public final class RocksDbEngine implements StorageEngine {
     databaseOptions.close();
     throttle.close();
     backgroundErrors.close();
+  }
+
+  long getLatestSequence() {
+    return database.getLatestSequenceNumber();
+  }
+
+  Snapshot acquireSnapshot() {
+    return database.getSnapshot();
+  }
+
+  void releaseSnapshot(Snapshot snapshot) {
+    database.releaseSnapshot(snapshot);
   }
 
   RocksIterator createIterator(KeySpace keySpace, ReadOptions options) {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,19 +21,20 @@ public final class DescriptorRetry {
   private static final Path NULL_DEVICE = Path.of("/dev/null");
 
   /** Must be idempotent, and must not sync: a repeated sync hides the loss of the first one. */
-  public interface Operation<T, E extends Exception> {
+  public interface Operation<T extends @Nullable Object, E extends Exception> {
     T call() throws E;
   }
 
   private DescriptorRetry() {}
 
   /** Blocks while no descriptor is free. */
-  public static <T, E extends Exception> T callWithRetry(Operation<T, E> operation) throws E {
+  public static <T extends @Nullable Object, E extends Exception> T callWithRetry(
+      Operation<T, E> operation) throws E {
     return callWithRetry(operation, TIMEOUT);
   }
 
-  static <T, E extends Exception> T callWithRetry(Operation<T, E> operation, Duration timeout)
-      throws E {
+  static <T extends @Nullable Object, E extends Exception> T callWithRetry(
+      Operation<T, E> operation, Duration timeout) throws E {
     long startNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
