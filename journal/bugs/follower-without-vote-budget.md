@@ -12,4 +12,13 @@ if that is below its own budget.
 
 **Cost.** Up to 4 bytes per ping. A loop with more than four peer loops, or with less memory, makes its leaders probe their participants sooner.
 
-**Limit.** Votes count for their present leader. A loop that loses a leadership can therefore fill its budget again in its other shards.
+## Changes of leadership
+
+Votes counted only for their present leader, so a loop that had lost a shard could fill its budget again in its others. In the simulator, 30 pauses of random loops raised a follower from 105 votes to 164, and 40 to 181.
+
+**Fix.** In each tick, a loop sums the undecided votes of all its replicas. Above the follower's budget, it gives no budget to any leader, its own included. It then stays at 105 votes.
+Keeping the charge of an ended term was rejected: a restart would forget it, and a removed replica would keep it.
+
+**Test.** `FollowerVoteBudgetTest.boundsTheVotesWhileLeadershipsMove`.
+
+**Cost.** One addition per applied vote and decision.

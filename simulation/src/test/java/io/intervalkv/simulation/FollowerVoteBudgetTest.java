@@ -13,8 +13,10 @@ import io.intervalkv.server.node.NodeTuning;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.runtime.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** A node with one loop follows the leaders of 16 loops. One shard receives no request. */
@@ -59,11 +61,7 @@ class FollowerVoteBudgetTest {
     cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
 
     // One budget is for its own leaders, and each leading loop may exceed its share by one vote.
-    int voteCount =
-        cluster.getNodes().getFirst().getReplicas().stream()
-            .mapToInt(ReplicaStatus::undecidedCount)
-            .sum();
-    assertThat(voteCount)
+    assertThat(countVotesOfSmallNode())
         .isBetween(
             2 * LEADER_BUDGET_BYTES / VALUE_BYTES, 5 * LEADER_BUDGET_BYTES / VALUE_BYTES + 17);
     assertThat(
@@ -73,6 +71,39 @@ class FollowerVoteBudgetTest {
         .isEqualTo(CommitResult.Status.COMMITTED);
     outage.remove();
     cluster.waitUntil("all decisions", () -> cluster.getUndecidedVoteCount() == 0);
+  }
+
+  /** A loop that has lost a shard has the budget for further votes in its other shards. */
+  @Test
+  void boundsTheVotesWhileLeadershipsMove() {
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame -> frame.isRequest(Request.class) && frame.hasShard(UNAVAILABLE_SHARD_ID));
+    Random random = new Random(1);
+    for (int step = 0; step < 30; step++) {
+      Database database = connectSession();
+      for (int round = 0; round < 10; round++) {
+        for (int index = 1; index < SHARD_COUNT; index++) {
+          int shardId = step % 2 == 0 ? index : 1 + step % (SHARD_COUNT - 1);
+          var _ =
+              beginWrite(database, shardId, UNAVAILABLE_SHARD_ID, random.nextInt(256))
+                  .commitAsync();
+        }
+        cluster.getScheduler().advanceTime(Duration.ofMillis(10));
+      }
+      List<SimulatedEventLoop> loops = cluster.getNodes().get(random.nextInt(3)).getLoops();
+      loops.get(random.nextInt(loops.size())).pause(Duration.ofSeconds(1));
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+    }
+    assertThat(countVotesOfSmallNode())
+        .isLessThanOrEqualTo(5 * LEADER_BUDGET_BYTES / VALUE_BYTES + 17);
+  }
+
+  private int countVotesOfSmallNode() {
+    return cluster.getNodes().getFirst().getReplicas().stream()
+        .mapToInt(ReplicaStatus::undecidedCount)
+        .sum();
   }
 
   private Database connectSession() {

@@ -199,7 +199,12 @@ final class LoopRuntime
     if (isOverloaded) {
       peerMonitor.getHealth().recordOverload();
     }
-    long followerBudgetBytes = Long.MAX_VALUE;
+    // A vote counts for its present leader, so changes of leadership can refill the budgets.
+    long voteBudgetBytes = tuning.requestLimits().maxUnansweredBytes();
+    boolean isVoteMemoryFull =
+        replicas.stream().mapToLong(ReplicaDriver::getUndecidedBytes).sum() > voteBudgetBytes;
+    peerMonitor.setVoteBudgetBytes(isVoteMemoryFull ? 0 : voteBudgetBytes);
+    long followerBudgetBytes = isVoteMemoryFull ? 0 : Long.MAX_VALUE;
     for (Peer peer : peerMonitor.getActivePeers()) {
       peer.getDetector().setLocalOverload(isOverloaded);
       followerBudgetBytes = Math.min(followerBudgetBytes, peer.getVoteBudgetBytes());

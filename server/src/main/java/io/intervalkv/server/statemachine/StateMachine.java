@@ -39,6 +39,11 @@ public interface StateMachine {
   /** Returns the count of votes in the applied log that have no decision. */
   int getUndecidedCount();
 
+  /** Returns the approximate heap of those votes. */
+  default long getUndecidedBytes() {
+    return 0;
+  }
+
   /** Returns the unexpired snapshot pins of the applied log. */
   default List<PinStatus> listPins() {
     return List.of();

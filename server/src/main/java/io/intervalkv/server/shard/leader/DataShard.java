@@ -114,6 +114,11 @@ public final class DataShard implements StateMachine {
   }
 
   @Override
+  public long getUndecidedBytes() {
+    return stateMachine.getUndecidedBytes();
+  }
+
+  @Override
   public @Nullable RestoreRecord findRestoreLock() {
     RestoreRecord restore =
         stateMachine.getRestore().applyInitialLock(shardContext.getClusterMap());

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * An undecided {@link Accept} in a replica's memory. Both forms have the encoding of the command.
  */
 sealed interface StoredVote extends Encodable {
+  /** The heap of a vote, or of a decoded key, without its bytes. */
+  int OVERHEAD_BYTES = 128;
+
   long lower();
 
   long upper();
@@ -26,6 +29,9 @@ sealed interface StoredVote extends Encodable {
   AttemptId getId();
 
   Accept toAccept();
+
+  /** Returns the approximate heap of this vote, once it is detached from its entry. */
+  long estimateSizeBytes();
 
   /**
    * Writes the vote's rows at {@code version}, and returns its adds. It may replace the input of
@@ -82,6 +88,11 @@ sealed interface StoredVote extends Encodable {
     }
 
     @Override
+    public long estimateSizeBytes() {
+      return (long) OVERHEAD_BYTES + endOffset - startOffset;
+    }
+
+    @Override
     public Accept toAccept() {
       return (Accept) ShardCommand.decode(createReader(startOffset));
     }
@@ -133,6 +144,23 @@ sealed interface StoredVote extends Encodable {
     @Override
     public AttemptId getId() {
       return accept.id();
+    }
+
+    @Override
+    public long estimateSizeBytes() {
+      long sizeBytes = OVERHEAD_BYTES * (1L + accept.heldRanges().size());
+      for (Key key : accept.heldReads()) {
+        sizeBytes += OVERHEAD_BYTES + key.getSizeBytes();
+      }
+      for (PendingWrite write : accept.writes()) {
+        byte[] value = write.value();
+        sizeBytes +=
+            OVERHEAD_BYTES + write.key().getSizeBytes() + (value == null ? 0 : value.length);
+      }
+      for (PendingAdd add : accept.adds()) {
+        sizeBytes += OVERHEAD_BYTES + add.key().getSizeBytes();
+      }
+      return sizeBytes;
     }
 
     @Override
