@@ -156,3 +156,5 @@ Both periods followed a transfer for speed to a stalling host, a [fault of the n
 
 Question for 115 machines: where is the time of the slowest 1% on the code with the correctness fixes of 0.4.0, also in the 20 s after each fault? And what do real-time threads and the choice of leaders by speed gain, each by itself?
 A patched build switches those two by the wall clock, and logs the stages of sampled transactions with their time and node. Nine servers rehearse the commands first; they have neither the slowest of 30 leaders nor its packets.
+
+Question for 9 servers and 12 small client machines: where does the first quarter of a second of a successor go? It needs the 2,000 sessions and the packets of a leader at full scale, but only three groups. A switch moves the leaders every 5 s.
