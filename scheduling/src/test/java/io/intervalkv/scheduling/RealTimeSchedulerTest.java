@@ -112,7 +112,7 @@ class RealTimeSchedulerTest {
             allowedCpus);
 
     assertThat(later.computeChangeSince(earlier))
-        .isEqualTo(new CpuTimes.Times(40_000_000, 30_000_000));
+        .isEqualTo(new CpuTimes.Times(45_000_000, 40_000_000, 30_000_000));
   }
 
   @Test
@@ -128,7 +128,7 @@ class RealTimeSchedulerTest {
       throw new IOException("too many open files");
     }
     long totalNanos = idleNanos.addAndGet(hasIdleTime ? 1_000_000_000 : 0);
-    return new CpuTimes(Map.of(0, new CpuTimes.Times(totalNanos, 0)));
+    return new CpuTimes(Map.of(0, new CpuTimes.Times(0, totalNanos, 0)));
   }
 
   private void runRealTimeThread(Runnable body) {

@@ -9,7 +9,6 @@ import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -110,29 +109,6 @@ class GatheredLeadersTest {
 
     // Without the estimate of a leader's own delay, all shards move every 3 s.
     assertThat(countElections() - electionCount).isLessThanOrEqualTo(2 * SHARD_COUNT);
-  }
-
-  /**
-   * The host of the leader becomes slower without any stall, and one follower's is slower still.
-   */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void movesBusyGroupToTheFastestMachineOnce(int seed) {
-    OpenLoad openLoad = startLimitedCluster(seed);
-    openLoad.runPhase(BASE_RATE, 5);
-    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
-    List<SimulatedNode> followers =
-        cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
-    long electionCount = countElections();
-
-    leader.getLoops().getFirst().setFrameCost(Duration.ofNanos(260_000));
-    followers.getFirst().getLoops().getFirst().setFrameCost(Duration.ofNanos(400_000));
-    OpenLoad.Phase onset = openLoad.runPhase(BASE_RATE, 3);
-    assertThat(countShardsByLeader()).containsOnlyKeys(followers.getLast());
-    OpenLoad.Phase afterward = openLoad.runPhase(BASE_RATE, 15);
-
-    assertThat(countElections()).isEqualTo(electionCount + 3);
-    assertThat(onset.refusedCount + afterward.refusedCount).isZero();
   }
 
   /**

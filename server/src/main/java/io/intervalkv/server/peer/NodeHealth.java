@@ -8,7 +8,8 @@ import io.intervalkv.protocol.codec.FormatRange;
 /**
  * What a node reports to its peers for the choice of leaders. Followers measure the delays too.
  *
- * @param schedulingMicros the mean delay with which a sleeping thread has woken up recently
+ * @param schedulingMicros the recent mean wait of a thread for the host; see {@link
+ *     SchedulingSampler}
  * @param longTermSchedulingMicros the same over a longer period
  * @param wakeupCostNanos see {@link WakeupCostEstimator}; 0 if unknown
  * @param storageMicros see {@link LoopHealth#getMeanStorageNanos}

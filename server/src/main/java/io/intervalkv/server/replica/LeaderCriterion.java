@@ -22,7 +22,7 @@ enum LeaderCriterion {
   LOW_DELAY(TransferMode.IMMEDIATE, "this loop delays its requests"),
   /** The replica leads, or no replica moves and no slow sync would prolong the transfer. */
   CHEAP_TRANSFER,
-  /** The node is not saturated, or the shard belongs to its share. */
+  /** The node is not saturated, or it is fast and the shard belongs to its share. */
   HEADROOM(TransferMode.PLANNED, "this node is saturated"),
   /** A transfer is being prepared. Its completion keeps the shards of all loops together. */
   PREPARATION_STARTED,
@@ -32,8 +32,6 @@ enum LeaderCriterion {
   MIN_TERM_ENDED,
   /** A new process leads one shard, and no more, until it has compiled a leader's code. */
   WARMUP(TransferMode.PLANNED, "a node is warming up"),
-  /** The machine is about as fast as the fastest one, or the group leaves it enough idle time. */
-  SPEED(TransferMode.PLANNED, "that machine is faster"),
   /** The node leads the most shards, while none is saturated. */
   GATHERING(TransferMode.PLANNED, "the leaders of the group gather there"),
   /** The cluster map, which spreads the leaders evenly, prefers the replica. */

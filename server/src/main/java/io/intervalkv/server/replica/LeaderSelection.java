@@ -7,7 +7,6 @@ import io.intervalkv.server.peer.FailureDetectionSettings;
 import io.intervalkv.server.peer.NodeHealth;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -26,20 +25,6 @@ final class LeaderSelection {
 
   /** Smaller differences change between two views, and would divide the loops of a node. */
   private static final long DELAY_STEP_MICROS = 100;
-
-  /**
-   * A leader may be slower than the fastest machine by the ratio of this to the utilization of the
-   * group's busiest loop, because its speed matters only once requests queue.
-   */
-  private static final double TOLERATED_UTILIZATION_PERCENT = 85;
-
-  private static final double MIN_SLOW_COST_RATIO = 1.15;
-
-  /**
-   * CPU time excludes steal, so a machine whose mean wake-up delay exceeds the group's lowest one
-   * by more than this does not set the standard of speed.
-   */
-  private static final long MAX_EXCESS_WAKEUP_MICROS = 100;
 
   /** Exceeds the fluctuation between equal machines, which would shorten an overload's backoff. */
   private static final double MAX_SIMILAR_COST_RATIO = 1.3;
@@ -71,12 +56,15 @@ final class LeaderSelection {
       candidate.setPenalty(LeaderCriterion.SUCCESSION_ORDER, index);
     }
     if (isFollowingHealth(map, shard)) {
-      boolean isGathering = isGatheringPossible(candidates);
+      double maxCostNanos = computeMaxWakeupCostNanos(candidates);
+      boolean isGathering = isGatheringPossible(candidates, maxCostNanos);
       int ownerId = findOwnerId(shard, successionOffset, candidates);
       for (LeaderCandidate candidate : candidates) {
         NodeHealth health = candidate.health;
         candidate.setFailed(
-            LeaderCriterion.HEADROOM, health.isSaturated() && candidate.memberId != ownerId);
+            LeaderCriterion.HEADROOM,
+            health.isSaturated()
+                && (candidate.memberId != ownerId || health.wakeupCostNanos() > maxCostNanos));
         boolean isWarmingUp =
             !health.isWarm()
                 && candidate.memberId == preferredId
@@ -84,9 +72,6 @@ final class LeaderSelection {
         candidate.setPenalty(LeaderCriterion.WARMUP, isWarmingUp ? 0 : health.isWarm() ? 1 : 2);
       }
       assessHealth(candidates, isGathering, settings);
-      if (isGathering) {
-        assessSpeed(candidates);
-      }
     }
     LeaderCandidate leader = candidates.getFirst();
     LeaderCandidate best = Collections.min(candidates, LeaderCandidate::compareAll);
@@ -114,21 +99,27 @@ final class LeaderSelection {
     return Endpoints.NONE;
   }
 
-  /** The saturation of a failing or a slow node says nothing about the others' capacity. */
-  private static boolean isGatheringPossible(List<LeaderCandidate> candidates) {
+  /**
+   * Returns the cost above which a machine is slow, and so keeps no share while it is saturated.
+   */
+  private static double computeMaxWakeupCostNanos(List<LeaderCandidate> candidates) {
     long bestNanos =
         findBestValue(
             candidates,
             LeaderCriterion.HEADROOM,
             health -> health.isWarm() ? health.wakeupCostNanos() : Integer.MAX_VALUE);
+    return bestNanos == 0 ? Double.POSITIVE_INFINITY : MAX_SIMILAR_COST_RATIO * bestNanos;
+  }
+
+  /** The saturation of a failing or a slow node says nothing about the others' capacity. */
+  private static boolean isGatheringPossible(
+      List<LeaderCandidate> candidates, double maxCostNanos) {
     return candidates.stream()
         .noneMatch(
             candidate ->
                 candidate.health.isSaturated()
                     && !candidate.hasFailed(LeaderCriterion.PROBATION_ENDED)
-                    && (bestNanos == 0
-                        || candidate.health.wakeupCostNanos()
-                            <= MAX_SIMILAR_COST_RATIO * bestNanos));
+                    && candidate.health.wakeupCostNanos() <= maxCostNanos);
   }
 
   /** One shard gives the compiler of a new process its profile, and leaves it the CPU time. */
@@ -146,7 +137,11 @@ final class LeaderSelection {
     LeaderCandidate leader = candidates.getFirst();
     // The discount for a leader's load excuses its delay, but must not make its followers
     // unhealthy.
-    int minPercent = summarizeUtilizations(candidates).getMin();
+    int minPercent =
+        candidates.stream()
+            .mapToInt(candidate -> candidate.health.utilizationPercent())
+            .min()
+            .orElseThrow();
     long bestMicros =
         findBestValue(
             candidates,
@@ -168,45 +163,6 @@ final class LeaderSelection {
       candidate.setPenalty(
           LeaderCriterion.GATHERING, isAttracting ? computeGatheringPenalty(candidate) : 0);
     }
-  }
-
-  private static void assessSpeed(List<LeaderCandidate> candidates) {
-    LeaderCandidate leader = candidates.getFirst();
-    long maxDelayMicros =
-        findBestValue(candidates, LeaderCriterion.SPEED, NodeHealth::longTermSchedulingMicros)
-            + MAX_EXCESS_WAKEUP_MICROS;
-    long bestNanos =
-        findBestValue(
-            candidates,
-            LeaderCriterion.SPEED,
-            health ->
-                health.longTermSchedulingMicros() <= maxDelayMicros
-                    ? health.wakeupCostNanos()
-                    : Long.MAX_VALUE);
-    if (bestNanos == 0) {
-      // That node has measured no CPU time.
-      return;
-    }
-    int utilizationPercent = Math.max(1, summarizeUtilizations(candidates).getMax());
-    double slowRatio =
-        Math.max(MIN_SLOW_COST_RATIO, TOLERATED_UTILIZATION_PERCENT / utilizationPercent);
-    double marginNanos = bestNanos * (slowRatio - 1);
-
-    for (LeaderCandidate candidate : candidates) {
-      NodeHealth health = candidate.health;
-      boolean isIncumbent = isIncumbent(candidate, leader, health.isWarm());
-      candidate.setFailed(
-          LeaderCriterion.SPEED,
-          health.isWarm()
-              && !candidate.isTakingOver
-              && health.wakeupCostNanos() > bestNanos + marginNanos / (isIncumbent ? 1 : 2));
-    }
-  }
-
-  private static IntSummaryStatistics summarizeUtilizations(List<LeaderCandidate> candidates) {
-    IntSummaryStatistics statistics = new IntSummaryStatistics();
-    candidates.forEach(candidate -> statistics.accept(candidate.health.utilizationPercent()));
-    return statistics;
   }
 
   /** Only a replica that the earlier criteria would let lead sets the standard for the others. */

@@ -1,5 +1,6 @@
 package io.intervalkv.server.runtime;
 
+import io.intervalkv.scheduling.StealMeter;
 import io.intervalkv.server.peer.SchedulingProbe;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -13,6 +14,9 @@ final class SleepingProbe implements SchedulingProbe {
 
   /** Confined to the thread of {@link #executor}. */
   private long lastCpuNanos;
+
+  /** Confined to the same thread. */
+  private final StealMeter stealMeter = new StealMeter(System.nanoTime());
 
   /**
    * @param executor must have exactly one thread
@@ -29,9 +33,10 @@ final class SleepingProbe implements SchedulingProbe {
   }
 
   private void reportWakeup(long dueNanos, Callback callback) {
-    long delayNanos = System.nanoTime() - dueNanos;
+    long nowNanos = System.nanoTime();
     long previousCpuNanos = lastCpuNanos;
     lastCpuNanos = threads.getCurrentThreadCpuTime();
-    callback.handleWakeup(delayNanos, lastCpuNanos - previousCpuNanos);
+    callback.handleWakeup(
+        nowNanos - dueNanos, lastCpuNanos - previousCpuNanos, stealMeter.measureRatio(nowNanos));
   }
 }

@@ -143,35 +143,12 @@ class LeaderSelectionTest {
     assertThat(selectNodeId(2, 1, 3)).isEqualTo(3);
   }
 
-  @ParameterizedTest
-  @CsvSource({"75, 34000, 2", "75, 35000, 3", "50, 50000, 2", "50, 52000, 3", "10, 90000, 2"})
-  void leavesSlowMachineSoonerTheBusierItIs(int utilization, int costNanos, int expectedNodeId) {
-    setWarmGroup(0, 100, 0);
-    utilizationPercents = new int[] {0, utilization, 0};
-    wakeupCostsNanos = new int[] {70_000, costNanos, 30_000};
-    assertThat(selectNodeId(2, 1, 3)).isEqualTo(expectedNodeId);
-  }
-
-  /** The first case has the values of a transfer to a host that withheld a quarter of the cores. */
-  @ParameterizedTest
-  @CsvSource({"322, 2", "150, 3"})
-  void ignoresSpeedOfMachineWithLongerWakeupDelay(int wakeupDelayMicros, int expectedNodeId) {
-    setWarmGroup(0, 100, 0);
-    delaysMicros = new int[] {3400, 3400, 2800};
-    utilizationPercents = new int[] {25, 61, 25};
-    wakeupCostsNanos = new int[] {80_000, 84_000, 58_000};
-    longTermSchedulingMicros = new int[] {100, 91, wakeupDelayMicros};
-    assertThat(selectNodeId(2, 1, 3)).isEqualTo(expectedNodeId);
-  }
-
-  /** The values are those of a group that gathered on its slowest machine three times. */
   @Test
-  void gathersOnTheFastestMachineInsteadOfTheLargestShare() {
-    setWarmGroup(40, 30, 30);
-    utilizationPercents = new int[] {70, 37, 33};
-    wakeupCostsNanos = new int[] {94_000, 45_000, 33_000};
-    assertThat(List.of(selectNodeId(1, 2, 3), selectNodeId(2, 3, 1), selectNodeId(3, 2, 1)))
-        .containsOnly(3);
+  void keepsSlowLeaderThatIsNotSaturated() {
+    setWarmGroup(0, 100, 0);
+    utilizationPercents = new int[] {0, 75, 0};
+    wakeupCostsNanos = new int[] {70_000, 70_000, 30_000};
+    assertThat(selectNodeId(2, 1, 3)).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -181,19 +158,6 @@ class LeaderSelectionTest {
     saturatedNodeIds.add(1);
     wakeupCostsNanos[0] = costNanos;
     assertThat(selectNodeId(3, 1, 2)).isEqualTo(expectedNodeId);
-  }
-
-  @Test
-  void ignoresSpeedOfColdFollowerAndDuringTakeover() {
-    setWarmGroup(0, 100, 0);
-    utilizationPercents = new int[] {0, 80, 0};
-    wakeupCostsNanos = new int[] {40_000, 40_000, 20_000};
-    takingOverNodeId = 2;
-    assertThat(selectNodeId(2, 1, 3)).isEqualTo(2);
-
-    takingOverNodeId = 0;
-    warmNodeIds = Set.of(1, 2);
-    assertThat(selectNodeId(2, 1, 3)).isEqualTo(2);
   }
 
   @Test

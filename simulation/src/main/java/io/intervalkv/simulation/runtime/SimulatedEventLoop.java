@@ -143,7 +143,11 @@ public final class SimulatedEventLoop implements EventLoop {
               long delayNanos = Math.max(0, stalledUntilNanos - scheduler.getNowNanos());
               scheduler.schedule(
                   delayNanos,
-                  () -> process.runTask(() -> callback.handleWakeup(delayNanos, frameCostNanos)));
+                  () ->
+                      process.runTask(
+                          () ->
+                              callback.handleWakeup(
+                                  delayNanos, frameCostNanos, /* stealRatio= */ 0)));
             });
   }
 
