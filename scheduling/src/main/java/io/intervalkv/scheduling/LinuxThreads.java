@@ -29,7 +29,16 @@ public final class LinuxThreads {
   /** The number of {@code gettid} on x86-64. glibc has a function for it only since 2.30. */
   private static final long SYS_GETTID = 186;
 
-  private static final MethodHandle SYSCALL = linkFunction("syscall", JAVA_LONG);
+  // See ioprio_set(2), for which glibc has no function.
+  private static final long SYS_IOPRIO_SET = 251;
+  private static final long SYS_IOPRIO_GET = 252;
+  private static final int IOPRIO_WHO_PROCESS = 1;
+  private static final int IOPRIO_CLASS_SHIFT = 13;
+  private static final int IOPRIO_CLASS_NONE = 0;
+  private static final int IOPRIO_CLASS_BE = 2;
+
+  private static final MethodHandle SYSCALL =
+      linkFunction("syscall", JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT);
   private static final MethodHandle GETPRIORITY = linkFunction("getpriority", JAVA_INT, JAVA_INT);
   private static final MethodHandle SETPRIORITY =
       linkFunction("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
@@ -65,12 +74,32 @@ public final class LinuxThreads {
   }
 
   public static int getThreadId() {
-    return callFunction(SYSCALL, SYS_GETTID);
+    return callFunction(SYSCALL, SYS_GETTID, 0, 0, 0);
   }
 
-  /** Selects {@code SCHED_IDLE} or the default policy, and returns false if that is refused. */
+  /**
+   * Selects {@code SCHED_IDLE} or the default policy, and returns false if that is refused. The
+   * thread keeps its I/O priority.
+   */
   public static boolean setIdlePolicy(int threadId, boolean isIdle) {
+    if (isIdle && getIoPriority(threadId) >> IOPRIO_CLASS_SHIFT == IOPRIO_CLASS_NONE) {
+      // Without an explicit class, SCHED_IDLE implies the idle I/O class, which a busy disk
+      // starves.
+      // This level is the one that the kernel derives from the nice value.
+      int level = (callFunction(GETPRIORITY, PRIO_PROCESS, threadId) + 20) / 5;
+      callFunction(
+          SYSCALL,
+          SYS_IOPRIO_SET,
+          IOPRIO_WHO_PROCESS,
+          threadId,
+          (IOPRIO_CLASS_BE << IOPRIO_CLASS_SHIFT) | level);
+    }
     return setPolicy(threadId, isIdle ? SCHED_IDLE : SCHED_OTHER, 0);
+  }
+
+  /** Returns the I/O class and level in the encoding of ioprio_get(2), or -1 after an error. */
+  static int getIoPriority(int threadId) {
+    return callFunction(SYSCALL, SYS_IOPRIO_GET, IOPRIO_WHO_PROCESS, threadId, 0);
   }
 
   /**

@@ -13,4 +13,19 @@ class LinuxThreadsTest {
     assertThat(Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName())
         .hasToString(Integer.toString(LinuxThreads.getThreadId()));
   }
+
+  /** The thread is another process, because a starved thread of this JVM would block safepoints. */
+  @Test
+  void givesAThreadAnExplicitIoClassBeforeTheIdlePolicy() throws IOException {
+    Process process = new ProcessBuilder("sleep", "60").start();
+    try {
+      int threadId = (int) process.pid();
+
+      assertThat(LinuxThreads.setIdlePolicy(threadId, true)).isTrue();
+
+      assertThat(LinuxThreads.getIoPriority(threadId) >> 13).as("the I/O class").isPositive();
+    } finally {
+      process.destroyForcibly();
+    }
+  }
 }
