@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.NodeInfo;
 import io.intervalkv.protocol.cluster.NodeState;
+import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.metadata.MembershipSettings;
 import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
@@ -19,7 +22,9 @@ import io.intervalkv.simulation.runtime.Trace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +47,8 @@ class RestartDuringOutageTest {
   }
 
   private final TrackedValue trackedValue = new TrackedValue();
+  private MembershipSettings membershipSettings =
+      ClusterConfiguration.DEFAULT.tuning().membership();
   private SimulatedCluster cluster;
   private SimulatedNode absent;
   private SimulatedNode promiser;
@@ -203,6 +210,40 @@ class RestartDuringOutageTest {
     advanceTime(PROMISE_PERIOD);
 
     restartNode(promiser, Fault.SIGKILL);
+    verifyAndChangeValue();
+  }
+
+  /** The removal rebuilds the replica of the lost zone on the only spare node of another zone. */
+  @Test
+  void servesAfterACrashBesideTheTargetOfARebuild() {
+    membershipSettings = membershipSettings.withRebuildDelay(PROMISE_PERIOD);
+    startCluster(6, 1, 3);
+    List<SimulatedNode> spareNodes = new ArrayList<>(cluster.getNodes());
+    spareNodes.removeAll(List.of(absent, promiser, witness));
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                spareNodes.stream().anyMatch(node -> frame.source().equals(node.getMachine()))
+                    && frame.message() instanceof PeerFrame.RaftFrame raftFrame
+                    && raftFrame.shardId() == 1);
+    ClusterMap map = cluster.findLatestMap().orElseThrow();
+    listZone(absent).forEach(SimulatedNode::cutPower);
+    cluster.waitUntil(
+        "the down marks",
+        () ->
+            cluster.findLatestMap().orElseThrow().getNodes().stream()
+                    .filter(NodeInfo::isDown)
+                    .count()
+                == 2);
+    Request.SetNodeState removal =
+        new Request.SetNodeState(absent.findMember(map).orElseThrow().nodeId(), NodeState.REMOVING);
+    cluster.waitForResult(
+        cluster.startClient().sendMembershipRequest(map, removal, RECOVERY_LIMIT));
+    cluster.waitUntil("a move to another zone", () -> findVoterInTargetZone().isPresent());
+    advanceTime(PROMISE_PERIOD);
+
+    restartNode(findVoterInTargetZone().orElseThrow(), Fault.SIGKILL);
     verifyAndChangeValue();
   }
 
@@ -409,7 +450,10 @@ class RestartDuringOutageTest {
   }
 
   private void startCluster(int nodeCount, int shardCount, int replicaCount) {
-    ClusterConfiguration sized = ClusterConfiguration.DEFAULT.withSize(nodeCount, shardCount);
+    ClusterConfiguration sized =
+        ClusterConfiguration.DEFAULT
+            .withSize(nodeCount, shardCount)
+            .withMembership(membershipSettings);
     cluster =
         new SimulatedCluster(
             new Scheduler(1 + Long.getLong("simulation.seedOffset", 0), new Trace(null)),
@@ -437,6 +481,17 @@ class RestartDuringOutageTest {
     witness = members.get(2);
     arbiter =
         listZone(promiser).stream().filter(node -> !node.equals(promiser)).findFirst().orElse(null);
+  }
+
+  /** Returns the promiser or the witness, if the target of a move is in its zone. */
+  private Optional<SimulatedNode> findVoterInTargetZone() {
+    ClusterMap map = cluster.findLatestMap().orElseThrow();
+    ReplicaMove move = map.getShard(1).move();
+    return Stream.of(promiser, witness)
+        .filter(
+            node ->
+                move != null && map.getHost(move.target()).zone().equals(node.getConfig().zone()))
+        .findFirst();
   }
 
   private Partition startOutage(int nodeCount) {

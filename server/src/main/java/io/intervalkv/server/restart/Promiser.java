@@ -300,17 +300,22 @@ final class Promiser {
   }
 
   /**
-   * Returns whether the node is outside the shard, or receives this replica. The target of another
-   * move could fail together with the witness just after it has become a voter.
+   * Returns whether the node is outside the shard, or receives this replica, or receives another
+   * one in this zone, which may have no further node. The target of any other move could fail
+   * together with the witness just after it has become a voter.
    */
   private boolean canArbitrate(int nodeId, int witnessId) {
+    if (!isMemberNode(nodeId)) {
+      return true;
+    }
     ReplicaMove move = host.getClusterMap().getShard(shardId).move();
-    return !isMemberNode(nodeId)
-        || (move != null
-            && move.source() == raft.getMemberId()
-            && move.target() != witnessId
-            && Endpoints.getNodeId(move.target()) == nodeId
-            && Endpoints.getNodeId(move.source()) != nodeId);
+    return move != null
+        && Endpoints.getNodeId(move.target()) == nodeId
+        && move.target() != witnessId
+        && Endpoints.getNodeId(move.source()) != nodeId
+        && Endpoints.getNodeId(raft.getMemberId()) != nodeId
+        && (move.source() == raft.getMemberId()
+            || (isInOwnZone(move.target()) && !isInOwnZone(witnessId)));
   }
 
   private boolean isMemberNode(int nodeId) {
