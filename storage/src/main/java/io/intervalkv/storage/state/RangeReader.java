@@ -19,6 +19,9 @@ final class RangeReader implements AutoCloseable {
   /** The cost of visiting a row, in addition to its bytes, which bounds pages of tombstones. */
   private static final int ROW_OVERHEAD_BYTES = 32;
 
+  /** Bounds the entries that one read decodes, whichever of their versions it returns. */
+  private static final int MAX_READ_BYTES = 4 << 20;
+
   private static final PageLimits NO_PAGE = new PageLimits(1, 1);
 
   private final EngineReader engine;
@@ -29,6 +32,7 @@ final class RangeReader implements AutoCloseable {
   private final List<ScannedRow> rows = new ArrayList<>();
   private long maxVersion;
   private long visitedBytes;
+  private long readBytes;
 
   /** The key with which the page became full, or null. */
   private @Nullable Key limitKey;
@@ -46,7 +50,7 @@ final class RangeReader implements AutoCloseable {
 
   /**
    * Returns the lowest version above {@code version} of any row in {@code range}, or 0. If more
-   * keys than those of a page are newer, it stops, and returns the lowest possible result.
+   * keys or bytes than those of a page are newer, it stops, and returns the lowest possible result.
    */
   static long findNextVersion(
       EngineReader engine, DeletedRangeIndex deletedRanges, KeyRange range, long version) {
@@ -61,40 +65,48 @@ final class RangeReader implements AutoCloseable {
     int newerCount = 0;
     while (heads.moveToNextKey()) {
       if (RowFormat.getVersion(heads.getRowKey()) > version) {
-        if (++newerCount > Limits.MAX_PAGE_ROW_COUNT) {
+        if (++newerCount > Limits.MAX_PAGE_ROW_COUNT || readBytes >= MAX_READ_BYTES) {
           return version + 1;
         }
-        VersionChain chain = findOldestNewerEntry(heads);
-        do {
-          if (nextVersion == 0 || chain.getVersion() < nextVersion) {
-            nextVersion = chain.getVersion();
-          }
-        } while (chain.moveToOlder() && chain.getVersion() > version);
+        long keyVersion = findNextKeyVersion(heads);
+        nextVersion = nextVersion == 0 ? keyVersion : Math.min(nextVersion, keyVersion);
       }
     }
     return nextVersion;
   }
 
-  /** Returns the entry of the current key that has the lowest head above the version. */
-  private VersionChain findOldestNewerEntry(HeadCursor heads) {
+  /** Searches the entry of the current key that has the lowest head above the version. */
+  private long findNextKeyVersion(HeadCursor heads) {
     if (heads.hasOlderEntry()) {
       byte[] userKey = RowFormat.getUserKey(heads.getRowKey());
       EngineCursor history = getHistoryCursor();
       if (history.seekLast(userKey, RowFormat.encodeRowKey(userKey, version))) {
-        return new VersionChain(history.getKey(), history.getValue());
+        return findNextEntryVersion(history.getKey(), history.getValue());
       }
     }
-    return createHeadChain(heads);
+    return findNextEntryVersion(heads.getRowKey(), heads.getEntry());
   }
 
-  private VersionChain createHeadChain(HeadCursor heads) {
-    byte[] rowKey = heads.getRowKey();
-    return new VersionChain(rowKey, LargeEntries.resolveEntry(engine, rowKey, heads.getEntry()));
+  private long findNextEntryVersion(byte[] rowKey, byte[] entry) {
+    long nextVersion = LargeEntries.getStubMinVersion(rowKey, entry);
+    if (nextVersion <= version) {
+      VersionChain chain = loadChain(rowKey, entry);
+      do {
+        nextVersion = chain.getVersion();
+      } while (chain.moveToOlder() && chain.getVersion() > version);
+    }
+    return nextVersion;
+  }
+
+  private VersionChain loadChain(byte[] rowKey, byte[] entry) {
+    byte[] completeEntry = LargeEntries.resolveEntry(engine, rowKey, entry);
+    readBytes += completeEntry.length;
+    return new VersionChain(rowKey, completeEntry);
   }
 
   private EngineCursor getHistoryCursor() {
     if (historyCursor == null) {
-      historyCursor = LargeEntries.resolveCursor(engine, engine.openCursor(KeySpace.ROWS));
+      historyCursor = engine.openCursor(KeySpace.ROWS);
     }
     return historyCursor;
   }
@@ -214,15 +226,23 @@ final class RangeReader implements AutoCloseable {
 
   /** Starts at the newest entry of a key, and returns null if it has no row at the version. */
   private @Nullable VersionChain findVisibleVersion(HeadCursor heads) {
-    VersionChain chain = createHeadChain(heads);
-    if (chain.moveToVersion(version)) {
+    VersionChain chain = findVersionInEntry(heads.getRowKey(), heads.getEntry());
+    if (chain != null || !heads.hasOlderEntry()) {
       return chain;
     }
-    if (!heads.hasOlderEntry()) {
+    return RowLookup.seekVersion(
+        getHistoryCursor(),
+        RowFormat.getUserKey(heads.getRowKey()),
+        version,
+        this::findVersionInEntry);
+  }
+
+  private @Nullable VersionChain findVersionInEntry(byte[] rowKey, byte[] entry) {
+    if (LargeEntries.getStubMinVersion(rowKey, entry) > version) {
       return null;
     }
-    return RowLookup.seekVersion(
-        getHistoryCursor(), RowFormat.getUserKey(heads.getRowKey()), version);
+    VersionChain chain = loadChain(rowKey, entry);
+    return chain.moveToVersion(version) ? chain : null;
   }
 
   private void addRow(Key key, @Nullable VersionChain chain) {
@@ -240,7 +260,9 @@ final class RangeReader implements AutoCloseable {
   /** Accounts for a visited key, and returns whether the page is full. */
   private boolean finishKey(Key key) {
     visitedBytes += ROW_OVERHEAD_BYTES + key.getSizeBytes();
-    if (rows.size() >= limits.maxRowCount() || visitedBytes >= limits.targetBytes()) {
+    if (rows.size() >= limits.maxRowCount()
+        || visitedBytes >= limits.targetBytes()
+        || readBytes >= MAX_READ_BYTES) {
       limitKey = key;
     }
     return limitKey != null;

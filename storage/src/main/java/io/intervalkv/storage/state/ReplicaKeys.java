@@ -34,6 +34,12 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
   /** The shard id and the type. */
   static final int PREFIX_BYTES = Integer.BYTES + 1;
 
+  /**
+   * The engine's estimate for one range can be wrong by a block, or by a whole table that has only
+   * range deletions, and these errors add up. See journal/bugs/size-of-many-namespaces.md.
+   */
+  private static final int MAX_MEASURED_NAMESPACE_COUNT = 256;
+
   /** Returns the shard id, the {@code type} byte and the big-endian {@code fields}. */
   byte[] createKey(int type, long... fields) {
     ByteBuffer buffer = ByteBuffer.allocate(PREFIX_BYTES + fields.length * Long.BYTES);
@@ -102,12 +108,18 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
     return new KeyRange(KeySpace.OUTCOMES, createKey(0), createKey(END_TYPE));
   }
 
+  /** Returns the ranges of {@link #findAllRanges} that hold no rows. */
+  private List<KeyRange> listOtherRanges() {
+    return List.of(getMetadataRange(BOUNDS, END_TYPE), getOutcomeRange());
+  }
+
   /** Returns all data but the position and the marker. Rows need one range per namespace hash. */
   List<KeyRange> findAllRanges(EngineReader reader) {
-    List<KeyRange> ranges =
-        new ArrayList<>(List.of(getMetadataRange(BOUNDS, END_TYPE), getOutcomeRange()));
+    List<KeyRange> ranges = new ArrayList<>(listOtherRanges());
     try (EngineCursor cursor = reader.openCursor(KeySpace.ROWS)) {
-      for (byte[] key = {}; seekRow(cursor, key); key = ranges.getLast().endKey()) {
+      for (byte[] key = {};
+          seekRow(cursor, key, RowFormat.END_KEY);
+          key = ranges.getLast().endKey()) {
         ranges.add(
             RowFormat.createKeyRange(RowFormat.getNamespaceHash(cursor.getKey()), hashRange));
       }
@@ -116,10 +128,11 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
   }
 
   /**
-   * Moves {@code cursor} to this replica's first row at or above {@code startKey}, by a skip scan,
-   * and returns whether it exists. The cursor then ends with that row's namespace hash.
+   * Moves {@code cursor} to this replica's first row from {@code startKey} up to {@code endKey}, by
+   * a skip scan, and returns whether it exists. The cursor then ends with that row's namespace
+   * hash, or at {@code endKey}.
    */
-  boolean seekRow(EngineCursor cursor, byte[] startKey) {
+  boolean seekRow(EngineCursor cursor, byte[] startKey, byte[] endKey) {
     if (hashRange.start() == hashRange.end()) {
       return false;
     }
@@ -129,22 +142,55 @@ record ReplicaKeys(int shardId, HashRange hashRange) {
       KeyRange range = RowFormat.createKeyRange(namespaceHash, hashRange);
       byte[] seekKey =
           Arrays.compareUnsigned(startKey, range.startKey()) > 0 ? startKey : range.startKey();
-      if (range.contains(KeySpace.ROWS, seekKey) && cursor.seek(seekKey, range.endKey())) {
+      byte[] seekEndKey =
+          Arrays.compareUnsigned(endKey, range.endKey()) < 0 ? endKey : range.endKey();
+      if (Arrays.compareUnsigned(seekKey, seekEndKey) < 0 && cursor.seek(seekKey, seekEndKey)) {
         return true;
       }
+      byte[] nextKey = RowFormat.encodePrefix(namespaceHash + 1, hashRange.start());
       if (namespaceHash == -1
-          || !cursor.seek(
-              RowFormat.encodePrefix(namespaceHash + 1, hashRange.start()), RowFormat.END_KEY)) {
+          || Arrays.compareUnsigned(nextKey, endKey) >= 0
+          || !cursor.seek(nextKey, endKey)) {
         return false;
       }
       namespaceHash = RowFormat.getNamespaceHash(cursor.getKey());
     }
   }
 
-  /** Returns about the size of this replica's data. Blocks. */
-  long estimateSizeBytes(StorageEngine engine) {
+  /**
+   * Returns about the size of this replica's data. Blocks.
+   *
+   * @param hashShare its share of the hash positions of the store's replicas, which is taken as its
+   *     share of the rows if they have too many namespaces
+   */
+  long estimateSizeBytes(StorageEngine engine, double hashShare) {
+    if (!hasManyNamespaces(engine)) {
+      return estimateBytes(engine, findAllRanges(engine));
+    }
+    KeyRange allRows = new KeyRange(KeySpace.ROWS, new byte[0], RowFormat.END_KEY);
+    return estimateBytes(engine, listOtherRanges())
+        + (long) (hashShare * estimateBytes(engine, List.of(allRows)));
+  }
+
+  private static boolean hasManyNamespaces(EngineReader reader) {
+    try (EngineCursor cursor = reader.openCursor(KeySpace.ROWS)) {
+      byte[] key = {};
+      for (int count = 0; count <= MAX_MEASURED_NAMESPACE_COUNT; count++) {
+        if (!cursor.seek(key, RowFormat.END_KEY)) {
+          return false;
+        }
+        int namespaceHash = RowFormat.getNamespaceHash(cursor.getKey());
+        key =
+            RowFormat.createKeyRange(namespaceHash, new HashRange(0, HashRange.SPACE_SIZE))
+                .endKey();
+      }
+      return true;
+    }
+  }
+
+  private static long estimateBytes(StorageEngine engine, List<KeyRange> ranges) {
     long sizeBytes = 0;
-    for (KeyRange range : findAllRanges(engine)) {
+    for (KeyRange range : ranges) {
       sizeBytes += engine.estimateStoredBytes(range.keySpace(), range.startKey(), range.endKey());
       if (range.keySpace() == KeySpace.ROWS) {
         sizeBytes +=

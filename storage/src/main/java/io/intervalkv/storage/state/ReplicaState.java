@@ -168,6 +168,11 @@ public final class ReplicaState implements ShardState {
   }
 
   @Override
+  public void setFormatVersion(int formatVersion) {
+    storage.formatVersion = formatVersion;
+  }
+
+  @Override
   public void setGcVersion(long gcVersion) {
     requirePhase(Phase.READY);
     bounds = bounds.raiseGcVersion(gcVersion);

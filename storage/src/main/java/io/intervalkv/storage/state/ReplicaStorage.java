@@ -1,6 +1,7 @@
 package io.intervalkv.storage.state;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.storage.engine.EngineBatch;
 import io.intervalkv.storage.engine.EngineCursor;
@@ -46,6 +47,9 @@ final class ReplicaStorage {
 
   /** The end of the previous chunk of a repair, or null if it was not written. */
   private byte @Nullable [] chunkEndKey;
+
+  /** See {@link ShardState#setFormatVersion}. The event loop sets it. */
+  volatile int formatVersion = FormatRange.SUPPORTED.minVersion();
 
   /** Creates an instance that keeps no deleted range, for the deletion of a replica's data. */
   ReplicaStorage(StorageEngine engine, ReplicaKeys keys) {
@@ -137,7 +141,13 @@ final class ReplicaStorage {
   private void encodeBatch(ReplicaBatch replicaBatch, EngineWriter batch) {
     MutationBuffer mutations = replicaBatch.mutations();
     long appliedIndex = replicaBatch.position().position().index();
-    new RowEncoder(mutations.rows, garbageCollector, deletedRangeWriter, appliedIndex, batch)
+    new RowEncoder(
+            mutations.rows,
+            garbageCollector,
+            deletedRangeWriter,
+            appliedIndex,
+            formatVersion,
+            batch)
         .writeRows();
     deletedRangeWriter.splitRanges(batch);
     mutations
@@ -208,7 +218,8 @@ final class ReplicaStorage {
       OutcomeRepair.writeEntries(chunk, engine, batch);
     } else {
       RowRepair rows =
-          new RowRepair(engine, garbageCollector, deletedRangeWriter, appliedIndex, batch);
+          new RowRepair(
+              engine, garbageCollector, deletedRangeWriter, appliedIndex, formatVersion, batch);
       recordCount =
           garbageCollector.addRepairRecords(recordCount, () -> rows.writeRows(chunk.differences()));
     }

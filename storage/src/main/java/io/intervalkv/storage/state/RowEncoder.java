@@ -12,6 +12,7 @@ final class RowEncoder implements RowBuffer.KeyVisitor {
   private final GarbageCollector garbageCollector;
   private final DeletedRangeWriter deletedRangeWriter;
   private final long appliedIndex;
+  private final int formatVersion;
   private final EngineWriter batch;
   private final EncodedKey key = new EncodedKey();
   private final BinaryWriter rowKey = new BinaryWriter();
@@ -22,11 +23,13 @@ final class RowEncoder implements RowBuffer.KeyVisitor {
       GarbageCollector garbageCollector,
       DeletedRangeWriter deletedRangeWriter,
       long appliedIndex,
+      int formatVersion,
       EngineWriter batch) {
     this.rows = rows;
     this.garbageCollector = garbageCollector;
     this.deletedRangeWriter = deletedRangeWriter;
     this.appliedIndex = appliedIndex;
+    this.formatVersion = formatVersion;
     this.batch = batch;
   }
 
@@ -48,12 +51,12 @@ final class RowEncoder implements RowBuffer.KeyVisitor {
     }
     for (int index = startIndex + 1; index < endIndex; index++) {
       if (!chain.addOlderVersion(rows, addresses[index])) {
-        LargeEntries.putEntryCopy(batch, rowKey, chain.getEntry());
+        LargeEntries.putEntryCopy(batch, rowKey, chain.getEntry(), formatVersion);
         startEntry(addresses[index]);
         addDeletableEntry(newestVersion);
       }
     }
-    LargeEntries.putEntryCopy(batch, rowKey, chain.getEntry());
+    LargeEntries.putEntryCopy(batch, rowKey, chain.getEntry(), formatVersion);
     // The latest version of an earlier batch is the head of its entry.
     long previousVersion = rows.getPreviousVersion(addresses[endIndex - 1]);
     if (previousVersion != 0) {

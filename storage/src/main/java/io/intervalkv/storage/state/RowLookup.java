@@ -8,6 +8,7 @@ import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.CorruptStorageException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One call of {@link ShardState#readRows}. Buffers answer first, and the engine the rest. */
@@ -95,64 +96,76 @@ final class RowLookup {
         setRow(index, StoredRow.NONE);
         continue;
       }
-      byte[] rowKey = lookupCursor.getKey();
-      byte[] entry = lookupCursor.getValue();
-      int stubLength = LargeEntries.getStubValueLength(entry);
-      if (stubLength > 0) {
-        long version = RowFormat.getVersion(rowKey);
-        if (version <= query.maxVersion() && stubLength > computeValueLimit()) {
-          setRow(index, new StoredRow(version, stubLength, null));
-          continue;
-        }
+      long maxVersion = query.maxVersion();
+      row = readRow(engine, lookupCursor.getKey(), lookupCursor.getValue(), maxVersion);
+      if (row == null) {
         if (engine == null) {
           return;
         }
-        entry = LargeEntries.resolveEntry(engine, rowKey, entry);
-      }
-      VersionChain chain = new VersionChain(rowKey, entry);
-      if (!chain.moveToVersion(query.maxVersion())) {
-        if (engine == null) {
-          return;
-        }
-        try (EngineCursor cursor =
-            LargeEntries.resolveCursor(engine, engine.openCursor(KeySpace.ROWS))) {
-          chain = seekVersion(cursor, userKey, query.maxVersion());
+        try (EngineCursor cursor = engine.openCursor(KeySpace.ROWS)) {
+          row =
+              seekVersion(
+                  cursor,
+                  userKey,
+                  maxVersion,
+                  (rowKey, entry) -> readRow(engine, rowKey, entry, maxVersion));
         }
       }
-      setRow(index, createRow(chain));
+      setRow(index, row == null ? StoredRow.NONE : row);
     }
-  }
-
-  private static @Nullable VersionChain seekHead(
-      EngineCursor cursor, byte[] userKey, long maxVersion) {
-    return cursor.seek(
-            RowFormat.encodeRowKey(userKey, maxVersion), RowFormat.encodeRowKey(userKey, 0))
-        ? new VersionChain(cursor.getKey(), cursor.getValue())
-        : null;
   }
 
   /**
-   * Returns a chain at the newest version of {@code userKey} at or below {@code maxVersion}, or
-   * null. That version is in the entry with the lowest head above {@code maxVersion}, or is the
-   * next head.
+   * Returns the newest row of {@code entry} at or below {@code maxVersion}. The result is null if
+   * there is none, or if it needs a large entry and {@code engine} is null.
    */
-  static @Nullable VersionChain seekVersion(EngineCursor cursor, byte[] userKey, long maxVersion) {
+  private @Nullable StoredRow readRow(
+      @Nullable EngineReader engine, byte[] rowKey, byte[] entry, long maxVersion) {
+    int stubLength = LargeEntries.getStubValueLength(entry);
+    byte[] completeEntry = entry;
+    if (stubLength > 0) {
+      long version = RowFormat.getVersion(rowKey);
+      if (version <= maxVersion && stubLength > computeValueLimit()) {
+        return new StoredRow(version, stubLength, null);
+      }
+      if (engine == null || LargeEntries.getStubMinVersion(rowKey, entry) > maxVersion) {
+        return null;
+      }
+      completeEntry = LargeEntries.resolveEntry(engine, rowKey, entry);
+    }
+    VersionChain chain = new VersionChain(rowKey, completeEntry);
+    return chain.moveToVersion(maxVersion) ? createRow(chain) : null;
+  }
+
+  /**
+   * Reads the newest version of {@code userKey} at or below {@code maxVersion}, or returns null.
+   * That version is in the entry with the lowest head above {@code maxVersion}, or is the next
+   * head.
+   *
+   * @param versionReader gets a row key and its entry or stub, and returns null if that has no
+   *     version at or below {@code maxVersion}
+   */
+  static <T> @Nullable T seekVersion(
+      EngineCursor cursor,
+      byte[] userKey,
+      long maxVersion,
+      BiFunction<byte[], byte[], @Nullable T> versionReader) {
     if (maxVersion <= 0) {
       return null;
     }
-    if (cursor.seekLast(userKey, RowFormat.encodeRowKey(userKey, maxVersion))) {
-      VersionChain chain = new VersionChain(cursor.getKey(), cursor.getValue());
-      if (chain.moveToVersion(maxVersion)) {
-        return chain;
+    byte[] rowKey = RowFormat.encodeRowKey(userKey, maxVersion);
+    if (cursor.seekLast(userKey, rowKey)) {
+      T result = versionReader.apply(cursor.getKey(), cursor.getValue());
+      if (result != null) {
+        return result;
       }
     }
-    return seekHead(cursor, userKey, maxVersion);
+    return cursor.seek(rowKey, RowFormat.encodeRowKey(userKey, 0))
+        ? versionReader.apply(cursor.getKey(), cursor.getValue())
+        : null;
   }
 
-  private StoredRow createRow(@Nullable VersionChain chain) {
-    if (chain == null) {
-      return StoredRow.NONE;
-    }
+  private StoredRow createRow(VersionChain chain) {
     byte[] value = chain.getValue();
     return value == null || reserveValue(value.length)
         ? StoredRow.createRow(chain.getVersion(), value)

@@ -18,6 +18,7 @@ final class RowRepair {
   private final GarbageCollector garbageCollector;
   private final DeletedRangeWriter deletedRangeWriter;
   private final long appliedIndex;
+  private final int formatVersion;
   private final EngineWriter batch;
   private final BinaryWriter queuedKey = new BinaryWriter();
 
@@ -26,11 +27,13 @@ final class RowRepair {
       GarbageCollector garbageCollector,
       DeletedRangeWriter deletedRangeWriter,
       long appliedIndex,
+      int formatVersion,
       EngineWriter batch) {
     this.engine = engine;
     this.garbageCollector = garbageCollector;
     this.deletedRangeWriter = deletedRangeWriter;
     this.appliedIndex = appliedIndex;
+    this.formatVersion = formatVersion;
     this.batch = batch;
   }
 
@@ -71,7 +74,7 @@ final class RowRepair {
     if (hasVersion(userKey, version, cursor)) {
       return false;
     }
-    LargeEntries.putEntry(batch, row.key(), row.entry());
+    LargeEntries.putEntry(batch, row.key(), row.entry(), formatVersion);
     if (row.previousVersion() != 0) {
       queueDeletion(RowFormat.encodeRowKey(userKey, row.previousVersion()), version);
     }

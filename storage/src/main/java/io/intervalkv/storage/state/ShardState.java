@@ -95,6 +95,9 @@ public interface ShardState {
   /** Replaces the state machine's scalar fields. {@code header} is immutable and encoded later. */
   void putHeader(Encodable header);
 
+  /** Permits the encodings of {@code formatVersion}, which must be active in the cluster. */
+  void setFormatVersion(int formatVersion);
+
   /** Permits the deletion of rows that no read at or above {@code gcVersion} can return. */
   void setGcVersion(long gcVersion);
 

@@ -225,25 +225,33 @@ public final class StateStore {
    * Updates each {@link ReplicaState#getSizeBytes}, one at a time, and then runs {@code callback}.
    */
   public void measureReplicas(Runnable callback) {
-    measureNextReplica(new ArrayDeque<>(replicas.values()), callback);
+    long positionCount = replicas.values().stream().mapToLong(StateStore::countHashPositions).sum();
+    measureNextReplica(new ArrayDeque<>(replicas.values()), positionCount, callback);
   }
 
-  private void measureNextReplica(ArrayDeque<ReplicaState> remainingReplicas, Runnable callback) {
+  private void measureNextReplica(
+      ArrayDeque<ReplicaState> remainingReplicas, long positionCount, Runnable callback) {
     ReplicaState replica = remainingReplicas.poll();
     if (replica == null) {
       callback.run();
       return;
     }
     ReplicaKeys keys = replica.getKeys();
+    double hashShare = (double) countHashPositions(replica) / Math.max(1, positionCount);
     // A request or the scrub reports damage.
     backgroundExecutor.submit(
         () ->
             CheckedReads.runRead(
-                () -> keys.estimateSizeBytes(engine), replica::setSizeBytes, _ -> {}),
+                () -> keys.estimateSizeBytes(engine, hashShare), replica::setSizeBytes, _ -> {}),
         completion -> {
           completion.run();
-          measureNextReplica(remainingReplicas, callback);
+          measureNextReplica(remainingReplicas, positionCount, callback);
         });
+  }
+
+  private static long countHashPositions(ReplicaState replica) {
+    HashRange range = replica.getKeys().hashRange();
+    return range.end() - range.start();
   }
 
   /** Returns an estimate of the memory held by mutations and chunks that are not yet written. */

@@ -50,6 +50,24 @@ final class VersionChain {
     return reader.hasRemaining() ? Arrays.copyOf(entry, reader.getPosition()) : entry;
   }
 
+  /** Returns the distance from the head of {@code entry} to its oldest version. */
+  static long computeVersionSpan(byte[] entry) {
+    BinaryReader reader = new BinaryReader(entry);
+    reader.skipBytes(Math.max(0, reader.readVarInt() - 1));
+    long span = 0;
+    while (reader.hasRemaining()) {
+      span += reader.readVarLong();
+      int lengthCode = reader.readVarInt();
+      if (lengthCode > 0) {
+        // The lengths of the prefix and the suffix precede the literal.
+        reader.readVarInt();
+        reader.readVarInt();
+        reader.skipBytes(lengthCode - 1);
+      }
+    }
+    return span;
+  }
+
   /** Accepts an entry or its stub. */
   static boolean startsWithTombstone(byte[] entry) {
     return entry[0] == TOMBSTONE_ENTRY[0];

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Iterates over the row versions of one replica in the order of their row keys, however its batches
  * have grouped them into entries. It returns each version that a read at or above the gc version
  * can see, and the head of each other entry. A large value is read only if its entry is newer than
- * the gc version, or on request.
+ * the gc version and may have several versions, or on request.
  */
 final class VersionCursor implements AutoCloseable {
   /** One version of a key. */
@@ -44,10 +44,14 @@ final class VersionCursor implements AutoCloseable {
   private final long gcVersion;
   private final byte[] startKey;
   private final byte[] endKey;
+
+  /** Follows all versions of the key of {@link #endKey}. No seek steps over deletions beyond it. */
+  private final byte[] seekEndKey;
+
   private final EngineCursor cursor;
   private final ArrayDeque<Row> loadedRows = new ArrayDeque<>();
 
-  /** The key of the entry that {@link #cursor} is at, or null after the replica's last one. */
+  /** The key of the entry that {@link #cursor} is at, or null at {@link #seekEndKey}. */
   private byte @Nullable [] entryKey;
 
   /** The last loaded version that is its key's newest one at or below the gc version. */
@@ -62,6 +66,10 @@ final class VersionCursor implements AutoCloseable {
     this.gcVersion = keys.readBounds(snapshot).gcVersion();
     this.startKey = startKey;
     this.endKey = endKey;
+    this.seekEndKey =
+        Arrays.equals(endKey, RowFormat.END_KEY)
+            ? endKey
+            : RowFormat.encodeRowKey(RowFormat.getUserKey(endKey), 0);
     this.cursor = snapshot.openCursor(KeySpace.ROWS);
   }
 
@@ -73,7 +81,7 @@ final class VersionCursor implements AutoCloseable {
   }
 
   private void seekEntry(byte[] key) {
-    entryKey = keys.seekRow(cursor, key) ? cursor.getKey() : null;
+    entryKey = keys.seekRow(cursor, key, seekEndKey) ? cursor.getKey() : null;
   }
 
   /** Returns the next version without passing it, or null at the end. */
@@ -112,6 +120,8 @@ final class VersionCursor implements AutoCloseable {
       loadedRows.add(new Row(headKey, entry, false));
     } else if (RowFormat.getVersion(headKey) <= gcVersion) {
       addRow(headKey, entry);
+    } else if (LargeEntries.getStubMinVersion(headKey, entry) == RowFormat.getVersion(headKey)) {
+      linkToNextEntry(addRow(headKey, entry));
     } else {
       scannedBytes += LargeEntries.getStubValueLength(entry);
       loadChain(headKey, LargeEntries.resolveEntry(snapshot, headKey, entry));
@@ -129,9 +139,14 @@ final class VersionCursor implements AutoCloseable {
               RowFormat.encodeRowKey(userKey, chain.getVersion()),
               VersionChain.encodeEntry(chain.getValue()));
     }
-    if (chain.getVersion() > gcVersion
-        && entryKey != null
-        && RowFormat.hasSameUserKey(headKey, entryKey)) {
+    if (chain.getVersion() > gcVersion) {
+      linkToNextEntry(row);
+    }
+  }
+
+  /** {@code row} is the oldest version of the entry that {@link #cursor} has just left. */
+  private void linkToNextEntry(Row row) {
+    if (entryKey != null && RowFormat.hasSameUserKey(row.rowKey, entryKey)) {
       row.previousVersion = RowFormat.getVersion(entryKey);
     }
   }

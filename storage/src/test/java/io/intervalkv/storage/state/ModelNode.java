@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.raft.AppliedPosition;
 import io.intervalkv.storage.engine.EngineDirectory;
@@ -73,6 +74,7 @@ final class ModelNode {
     }
 
     void applyEntry() {
+      state.setFormatVersion(formatVersion);
       for (Consumer<ShardState> command : model.getEntry(appliedIndex + 1).commands()) {
         command.accept(state);
         // A batch that is sealed here must exclude this entry.
@@ -157,6 +159,7 @@ final class ModelNode {
   StateStore store;
   private StoreRewrite rewrite;
   int maxBatchBytes = 100_000;
+  int formatVersion = FormatRange.SUPPORTED.minVersion();
   int checkedReadCount;
   int preloadedRowCount;
   int abortedRewriteCount;

@@ -6,6 +6,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.ScanRange;
 import io.intervalkv.protocol.cluster.HashRange;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
@@ -58,6 +59,9 @@ class RangeReadModelTest {
   private int comparedRowCount;
   private boolean hasDeletedRanges;
 
+  /** The first entry that is written in format 7, or 0. */
+  private int upgradeIndex;
+
   /** The last two namespaces have the same hash, so their rows are interleaved. */
   private static List<String> listNamespaces() {
     RandomGenerator random = new SplittableRandom(1);
@@ -85,6 +89,13 @@ class RangeReadModelTest {
   @MethodSource("listSeeds")
   void matchesModelWithDeletedRanges(int seed) {
     runScenario(new MemoryEngine(), seed, 1 + seed % 3);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModelWithStubsOfBothFormats(int seed) {
+    upgradeIndex = 1 + seed % 8;
+    runScenario(new MemoryEngine(), seed, NO_DELETED_RANGES);
   }
 
   @ParameterizedTest
@@ -121,6 +132,9 @@ class RangeReadModelTest {
     }
     createKeys();
     for (int entryIndex = 1; entryIndex <= 16; entryIndex++) {
+      if (entryIndex == upgradeIndex) {
+        shards.forEach(shard -> shard.setFormatVersion(FormatRange.VERSION_7));
+      }
       applyEntry(entryIndex);
       if (random.nextBoolean()) {
         verifyEnumeration(chooseElement(NAMESPACES), chooseVersion());

@@ -7,6 +7,8 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
+import io.intervalkv.storage.engine.EngineReader;
+import io.intervalkv.storage.engine.ForwardingCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
@@ -73,6 +75,42 @@ class ReplicaRepairTest {
     target.getRepair().finishStep();
     steps.finishRepair();
     assertThat(computeChecksum(target)).isEqualTo(computeChecksum(source));
+  }
+
+  /**
+   * On RocksDB, each chunk would otherwise step over all later rows that the source has deleted.
+   */
+  @Test
+  void seeksNoRowOfTheSourceBeyondTheRangeOfAQuery() {
+    MemoryEngine engine = new MemoryEngine();
+    ReplicaState replica = openStore(engine).openReplica(1, ALL_KEYS).state();
+    Key partition = Key.of("queue");
+    replica.putRow(partition.withSort(new byte[] {9}), 1, new byte[1], 0);
+    writeEntry(replica);
+    Key lastKey = partition.withSort(new byte[] {1});
+    byte[] endKey = RowFormat.encodeRowKey(RowFormat.encodeUserKey(lastKey), 1);
+    List<byte[]> seekEndKeys = new ArrayList<>();
+    EngineReader reader =
+        keySpace ->
+            new ForwardingCursor(engine.openCursor(keySpace)) {
+              @Override
+              public boolean seek(byte[] startKey, byte[] seekEndKey) {
+                if (keySpace == KeySpace.ROWS) {
+                  seekEndKeys.add(seekEndKey);
+                }
+                return super.seek(startKey, seekEndKey);
+              }
+            };
+
+    try (VersionCursor cursor = new VersionCursor(reader, replica.getKeys(), new byte[0], endKey)) {
+      cursor.seekStart();
+      assertThat(cursor.peekRow()).isNull();
+    }
+
+    byte[] nextKey = RowFormat.encodeUserKey(partition.withSort(new byte[] {2}));
+    assertThat(seekEndKeys)
+        .isNotEmpty()
+        .allMatch(seekEndKey -> Arrays.compareUnsigned(seekEndKey, nextKey) < 0);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.storage.engine.EngineCursor;
 import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.rocksdb.RocksDbEngine;
@@ -69,6 +70,16 @@ class StateStoreModelTest {
     runScenario(createMemoryNode(models), node);
     assertThat(node.hasDamage()).isFalse();
     assertThat(node.abortedRewriteCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModelWithStubsOfBothFormats(int seed) {
+    List<ShardModel> models = createModels(seed);
+    isDamageInjected = true;
+    List<ModelNode> nodes = List.of(createMemoryNode(models), createMemoryNode(models));
+    nodes.get(seed % 2).formatVersion = FormatRange.VERSION_7;
+    runScenario(nodes.getFirst(), nodes.getLast());
   }
 
   /** The second node also shows that both engines produce the same chunks and checksums. */

@@ -35,7 +35,7 @@ class ReplicaCacheTest {
         createStub(
             ShardState.class,
             (_, method, arguments) ->
-                method.getName().equals("mayContainKey")
+                List.of("mayContainKey", "setFormatVersion").contains(method.getName())
                     || callbacks.add((Consumer<List<StoredRow>>) arguments[arguments.length - 1]));
     ShardContext context =
         createStub(
