@@ -39,6 +39,14 @@ public final class DelayController {
   }
 
   /**
+   * Returns whether the threshold refuses transactions. After an overload it stays positive for
+   * about half a second longer.
+   */
+  public boolean isEffective() {
+    return level >= minLevel - INEFFECTIVE_LEVEL_DISTANCE && level > 0;
+  }
+
+  /**
    * Reports the delay at the end of a period. The target applies only while the load exceeds the
    * {@link ProvenRate}. Otherwise the resource has become slower, mostly by stalls that throttling
    * cannot shorten, and a much longer queue is the lesser harm.
@@ -55,14 +63,13 @@ public final class DelayController {
       boolean isStanding) {
     int minPriority = sample.minPriority();
     minLevel = minPriority == 0 ? minLevel : (double) minPriority / Priorities.SCALE;
-    boolean isEffective = level >= minLevel - INEFFECTIVE_LEVEL_DISTANCE && level > 0;
     provenRate.addSample(sample.requestCount(), sample.intervalNanos(), delayNanos <= targetNanos);
     boolean isLoadHigher = provenRate.isExceeded();
     double ratio =
         Math.min(
             isLoadHigher ? (double) delayNanos / targetNanos : toleratedRatio, MAX_DELAY_RATIO);
     double periodRatio = Math.min((double) sample.elapsedNanos() / targetNanos, MAX_DELAY_RATIO);
-    if (ratio > 1 && !isEffective) {
+    if (ratio > 1 && !isEffective()) {
       if ((isGrowing && isLoadHigher) || isStanding) {
         level = minLevel;
         previousRatio = 1;

@@ -19,6 +19,11 @@ public final class LoopThrottle {
     return controller.getThreshold();
   }
 
+  /** See {@link DelayController#isEffective}. */
+  public boolean isThrottling() {
+    return controller.isEffective();
+  }
+
   /** Returns whether the loop has more work than time, which precedes any threshold. */
   public boolean isQueueGrowing() {
     return detector.isGrowing() || detector.isStanding();

@@ -4,9 +4,15 @@ package io.intervalkv.protocol.flow;
 public enum ThresholdSource {
   LOOP(0),
   LOG(1),
-  PROXY(2);
+  PROXY(2),
+  /**
+   * No overload: the loop's requests wait for a log or a disk that has stopped, and it takes no
+   * more. Release 0.3.0 decodes this as {@link #LOOP}.
+   */
+  STALL(3);
 
   private static final int MASK = 3;
+  private static final ThresholdSource[] SOURCES_BY_BITS = {LOOP, LOG, PROXY, STALL};
 
   private final int bits;
 
@@ -20,7 +26,6 @@ public enum ThresholdSource {
   }
 
   public static ThresholdSource decodeSource(int threshold) {
-    int bits = threshold & MASK;
-    return bits == LOG.bits ? LOG : bits == PROXY.bits ? PROXY : LOOP;
+    return SOURCES_BY_BITS[threshold & MASK];
   }
 }

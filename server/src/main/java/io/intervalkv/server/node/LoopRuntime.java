@@ -510,8 +510,8 @@ final class LoopRuntime
   }
 
   @Override
-  public void reportQueueGrowth() {
-    peerMonitor.getHealth().getLoad().recordQueueGrowth();
+  public void reportLoopQueue(boolean isGrowing, boolean isThrottling) {
+    peerMonitor.getHealth().getLoad().recordQueue(isGrowing, isThrottling);
   }
 
   @Override

@@ -60,8 +60,6 @@ public final class LoopHealth {
    * Raises the peak, so that a peer whose links queue under the same load keeps its leaderships.
    */
   public void recordOverload() {
-    // Throttling can end the growth of a queue before the loop has been busy for long enough.
-    load.recordQueueGrowth();
     peakDelayNanos = Math.max(peakDelayNanos, settings.thresholds().slowDelay().toNanos() / 2);
   }
 

@@ -15,8 +15,20 @@ public final class LoopLoad {
   /** Applies without a growing queue, because sessions can hold the backlog themselves. */
   private static final double MIN_SATURATED_CPU_SHARE = 0.95;
 
+  /**
+   * For this long, the load that comes with a leadership looks like a rise, and its backlog and the
+   * compiler take the idle time.
+   */
+  private static final long TAKEOVER_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Entries that queue on all links for this long show that the links are the bottleneck. */
   private static final long MIN_CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * A loop whose core also runs other threads or guests reaches neither share. Its lack of idle
+   * time can be a stall, and so counts only after about 200 ms.
+   */
+  private static final double IDLE_TIME_CONSTANT_NANOS = 100e6;
 
   private static final long OVERLOAD_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -32,6 +44,10 @@ public final class LoopLoad {
   private double meanIdleShare = 1;
   private double recentCpuShare;
   private boolean isQueueGrowing;
+  private boolean isThrottling;
+  private double recentIdleShare = 1;
+  private int previousLeaderCount;
+  private long takeoverEndNanos = Long.MIN_VALUE;
 
   /** Rises while the links are congested, and falls otherwise. */
   private long congestionNanos;
@@ -40,9 +56,15 @@ public final class LoopLoad {
 
   LoopLoad() {}
 
-  /** Reports that requests queue because of their rate, and not because of a stall. */
-  public void recordQueueGrowth() {
-    isQueueGrowing = true;
+  /**
+   * Reports the loop's own queue. Those of the log and of the disk say nothing about its CPU.
+   *
+   * @param isGrowing whether requests queue because of their rate, and not because of a stall
+   * @param newIsThrottling whether that queue makes the loop refuse transactions from now on
+   */
+  public void recordQueue(boolean isGrowing, boolean newIsThrottling) {
+    isQueueGrowing |= isGrowing || newIsThrottling;
+    isThrottling = newIsThrottling;
   }
 
   /**
@@ -77,7 +99,9 @@ public final class LoopLoad {
     long cpuNanos = loop.getCpuNanos();
     long busyNanos = loop.getBusyNanos();
     double cpuShare = Math.min(1, (double) (cpuNanos - lastCpuNanos) / elapsedNanos);
-    double idleShare = Math.max(0, 1 - (double) (busyNanos - lastBusyNanos) / elapsedNanos);
+    // The idle time of a loop that refuses work is no headroom.
+    double idleShare =
+        isThrottling ? 0 : Math.max(0, 1 - (double) (busyNanos - lastBusyNanos) / elapsedNanos);
     lastTickNanos = nowNanos;
     lastCpuNanos = cpuNanos;
     lastBusyNanos = busyNanos;
@@ -94,8 +118,15 @@ public final class LoopLoad {
     congestionNanos =
         Math.clamp(
             congestionNanos + (isCongested ? stepNanos : -stepNanos), 0, MIN_CONGESTION_NANOS);
+    if (leaderCount > previousLeaderCount) {
+      takeoverEndNanos = nowNanos + TAKEOVER_NANOS;
+    }
+    recentIdleShare +=
+        LoopHealth.computeWeight(stepNanos, IDLE_TIME_CONSTANT_NANOS)
+            * (idleShare - recentIdleShare);
     boolean isCpuExhausted =
-        recentCpuShare > (isQueueGrowing ? MIN_OVERLOAD_CPU_SHARE : MIN_SATURATED_CPU_SHARE);
+        recentCpuShare > (isQueueGrowing ? MIN_OVERLOAD_CPU_SHARE : MIN_SATURATED_CPU_SHARE)
+            || (recentIdleShare < 1 - MIN_OVERLOAD_CPU_SHARE && nowNanos >= takeoverEndNanos);
     boolean isOverloaded =
         (isCpuExhausted && bursts.hasLoadRisen()) || congestionNanos == MIN_CONGESTION_NANOS;
     if (isOverloaded) {
@@ -104,6 +135,7 @@ public final class LoopLoad {
 
     Sample sample =
         new Sample(leaderCount, replicaCount, servedRequestCount, isOverloaded, getUtilization());
+    previousLeaderCount = leaderCount;
     leaderCount = 0;
     replicaCount = 0;
     tickRequestCount = 0;

@@ -14,7 +14,9 @@ import io.intervalkv.protocol.runtime.FlowControlSettings;
 /**
  * Decides which new transactions one loop admits. Once the loop or its log is saturated, its
  * threshold follows the time that requests wait for the loop, and the time that prepares wait for
- * the log. See docs/flow-control.md.
+ * the log. A stall moves neither: the loop then takes new transactions until it holds {@code
+ * targetRunningCount} requests, and sessions hold the others as in an outage. See
+ * docs/flow-control.md.
  */
 final class AdmissionController {
   private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
@@ -49,6 +51,10 @@ final class AdmissionController {
 
   private static final int DELAY_WEIGHT_SAMPLE_COUNT = 32;
 
+  /** A session without a pending request tries about four transactions a second at this level. */
+  private static final int STALL_THRESHOLD =
+      ThresholdSource.STALL.markThreshold(12 * Priorities.SCALE);
+
   /** The queues of the loop. */
   interface Backlog {
     /** Returns for how long the oldest request has waited for a slice. */
@@ -60,7 +66,7 @@ final class AdmissionController {
 
   /** Receives the result of each sample. */
   interface Listener {
-    void handleLoadSample(boolean isQueueGrowing, boolean isLogDelayed, int threshold);
+    void handleLoadSample(LoopThrottle loopThrottle, boolean isLogDelayed, int threshold);
   }
 
   private final Backlog backlog;
@@ -80,10 +86,11 @@ final class AdmissionController {
   private int admittedCount;
   private int pendingPrepareCount;
   private int threshold;
+  private boolean isStalled;
 
   /**
-   * @param targetRunningCount limits the waits that no latency of a prepare shows: for a stalled
-   *     log, and for reads of the disk
+   * @param targetRunningCount limits the requests in the loop, also those whose wait no latency of
+   *     a prepare shows, such as reads of the disk
    */
   AdmissionController(EventLoop loop, Backlog backlog, int targetRunningCount, Listener listener) {
     this.listener = listener;
@@ -105,7 +112,7 @@ final class AdmissionController {
   /** Called for each read, scan and prepare. */
   boolean admitRequest(RequestFrame frame) {
     int priority = frame.priority();
-    if (priority < threshold - REFUSAL_MARGIN && isRefusable(frame)) {
+    if ((isStalled || priority < threshold - REFUSAL_MARGIN) && isRefusable(frame)) {
       return false;
     }
     sampler.countRequest(priority);
@@ -150,6 +157,12 @@ final class AdmissionController {
     // A standing delay of the log can be the latency of a link, so only its growth counts.
     logDetector.addSample(logDelay.getConfirmedDelayNanos(), /* stallNanos= */ 0, elapsedNanos);
     boolean isLogSaturated = logDetector.hasSustainedGrowth() && logDetector.hasDoubled();
+    isStalled = runningCount > targetRunningCount && logDelay.isStalled();
+    if (isStalled) {
+      threshold = STALL_THRESHOLD;
+      listener.handleLoadSample(loopThrottle, /* isLogDelayed= */ true, threshold);
+      return true;
+    }
     logController.addSample(
         Math.max(0, logDelayNanos - IGNORED_LOG_DELAY_NANOS),
         Math.max(
@@ -162,10 +175,7 @@ final class AdmissionController {
         Math.max(
             ThresholdSource.LOOP.markThreshold(loopThrottle.getThreshold()),
             ThresholdSource.LOG.markThreshold(logController.getThreshold()));
-    listener.handleLoadSample(
-        loopThrottle.isQueueGrowing() || isLogSaturated,
-        logDelayNanos > SETTINGS.logDelayNanos(),
-        threshold);
+    listener.handleLoadSample(loopThrottle, logDelayNanos > SETTINGS.logDelayNanos(), threshold);
     return threshold > 0;
   }
 }

@@ -6,6 +6,8 @@ import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.transport.diagnostics.Blocker;
+import io.intervalkv.transport.diagnostics.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** A received request. While it is unanswered, it is in at most one list. */
@@ -31,6 +33,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
   int earlierPrepareCount;
 
   private boolean isBlocked;
+  private boolean isWaitingForIntent;
 
   InboundRequest(
       RequestFrame frame, int frameBytes, int countedBytes, ClientConnection connection) {
@@ -52,6 +55,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
   private void markAnswered() {
     isAnswered = true;
     releaseTransfer();
+    setWaitingForIntent(false);
     if (isBlocked) {
       isBlocked = false;
       connection.getBlockedRequests().removeRequest(countedBytes);
@@ -146,6 +150,25 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
       isBlocked = connection.getBlockedRequests().tryAddRequest(countedBytes);
     }
     return isBlocked;
+  }
+
+  @Override
+  public void startIntentWait() {
+    setWaitingForIntent(hasReply && !isAnswered && !isBlocked);
+  }
+
+  @Override
+  public void endPhase(Phase phase, @Nullable Blocker blocker) {
+    if (phase == Phase.INTENT_WAIT) {
+      setWaitingForIntent(false);
+    }
+  }
+
+  private void setWaitingForIntent(boolean isWaiting) {
+    if (isWaiting != isWaitingForIntent) {
+      isWaitingForIntent = isWaiting;
+      connection.getBlockedRequests().addIntentWaiters(isWaiting ? 1 : -1);
+    }
   }
 
   @Override

@@ -15,6 +15,11 @@ final class LogDelayEstimator {
   /** Without pending prepares, the samples expire after this many times their latency. */
   private static final int EXPIRY_LATENCY_COUNT = 3;
 
+  /** A period that answers a smaller part of the running requests is part of a stall. */
+  private static final int STALL_REPLY_DIVISOR = 512;
+
+  private static final long MIN_STALL_NANOS = FlowControlSettings.DEFAULT.logDelayNanos();
+
   private final long[] latencySamples = new long[SAMPLE_COUNT];
   private int nextSampleIndex;
   private long nanosSinceSample;
@@ -23,6 +28,7 @@ final class LogDelayEstimator {
   private long pendingNanos;
 
   private long confirmedDelayNanos;
+  private long stallNanos;
   private int previousRunningCount;
   private double repliesPerNanosecond;
 
@@ -62,11 +68,23 @@ final class LogDelayEstimator {
     return confirmedDelayNanos;
   }
 
+  /**
+   * Returns whether the running requests get hardly any reply, or the pending prepares none. The
+   * latter takes longer to show, because a prepare may wait for a key.
+   */
+  boolean isStalled() {
+    return stallNanos >= MIN_STALL_NANOS || pendingNanos >= 3 * MIN_STALL_NANOS;
+  }
+
   /** Ends a period, and returns the delay, which may be negative. */
   long finishPeriod(
       long elapsedNanos, int admittedCount, int runningCount, boolean hasPendingPrepare) {
     long medianNanos = computeMedian(latencySamples);
     int replyCount = Math.max(0, admittedCount + previousRunningCount - runningCount);
+    stallNanos =
+        (long) replyCount * STALL_REPLY_DIVISOR < previousRunningCount
+            ? stallNanos + elapsedNanos
+            : 0;
     previousRunningCount = runningCount;
     repliesPerNanosecond =
         (repliesPerNanosecond * RATE_PERIOD_NANOS + replyCount)

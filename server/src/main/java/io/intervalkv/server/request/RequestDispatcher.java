@@ -5,6 +5,8 @@ import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.access.AccessList;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.flow.LoopThrottle;
+import io.intervalkv.protocol.flow.ThresholdSource;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.Reply;
@@ -84,10 +86,12 @@ public final class RequestDispatcher {
     default void setOverloaded(boolean isOverloaded) {}
 
     /**
-     * Reports that the load, and not a stall, lengthens the queue of the loop or of its log. It is
-     * called for each such sample, and for each one with a threshold.
+     * Reports a sample of the loop's own queue. The last one of a series has no threshold.
+     *
+     * @param isGrowing whether the load, and not a stall, lengthens that queue
+     * @param isThrottling whether that queue makes the loop refuse transactions
      */
-    default void reportQueueGrowth() {}
+    default void reportLoopQueue(boolean isGrowing, boolean isThrottling) {}
   }
 
   private final EventLoop loop;
@@ -197,15 +201,14 @@ public final class RequestDispatcher {
     }
   }
 
-  private void reportLoad(boolean isQueueGrowing, boolean isLogDelayed, int threshold) {
+  private void reportLoad(LoopThrottle loopThrottle, boolean isLogDelayed, int threshold) {
     Host runningHost = Objects.requireNonNull(host);
     runningHost.setOverloaded(threshold > 0 || isLogDelayed);
     if (threshold > 0) {
-      runningHost.countEvent("throttled_samples");
+      boolean isStalled = ThresholdSource.decodeSource(threshold) == ThresholdSource.STALL;
+      runningHost.countEvent(isStalled ? "stalled_samples" : "throttled_samples");
     }
-    if (isQueueGrowing || threshold > 0) {
-      runningHost.reportQueueGrowth();
-    }
+    runningHost.reportLoopQueue(loopThrottle.isQueueGrowing(), loopThrottle.isThrottling());
   }
 
   private static Reply createMapReply(Host host, ClientConnection connection) {

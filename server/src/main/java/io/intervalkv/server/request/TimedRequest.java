@@ -46,6 +46,7 @@ final class TimedRequest extends InboundRequest {
 
   @Override
   public void endPhase(Phase phase, @Nullable Blocker blocker) {
+    super.endPhase(phase, blocker);
     if (traced != null) {
       traced.endPhase(phase);
     }

@@ -53,6 +53,12 @@ public interface Responder {
     return true;
   }
 
+  /**
+   * Reports that the request is in the queue of an intent, and so is no load on the loop or its
+   * log. That lasts until the end of {@link Phase#INTENT_WAIT}.
+   */
+  default void startIntentWait() {}
+
   /** Attributes the time since the previous call, or since the arrival, for the slow log. */
   default void endPhase(Phase phase, @Nullable Blocker blocker) {}
 

@@ -30,7 +30,8 @@ public final class SimulatedEventLoop implements EventLoop {
   private long stalledUntilNanos;
   private long busyUntilNanos;
   private long frameCostNanos;
-  private long cpuNanos;
+  private long busyNanos;
+  private int preemptedPercent;
   private int deferredInputCount;
   private @Nullable PacedWrites pacedWrites;
 
@@ -60,13 +61,13 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public long getBusyNanos() {
-    return getCpuNanos();
+    // A charge counts while the loop is busy with it, and not before.
+    return busyNanos - Math.clamp(busyUntilNanos - scheduler.getNowNanos(), 0, busyNanos);
   }
 
   @Override
   public long getCpuNanos() {
-    // A charge counts while the loop is busy with it, and not before.
-    return cpuNanos - Math.clamp(busyUntilNanos - scheduler.getNowNanos(), 0, cpuNanos);
+    return getBusyNanos() * (100 - preemptedPercent) / 100;
   }
 
   @Override
@@ -156,8 +157,13 @@ public final class SimulatedEventLoop implements EventLoop {
     frameCostNanos = cost.toNanos();
   }
 
+  /** Excludes {@code percent} of all frame costs from the CPU time. Must precede the first cost. */
+  public void setPreemptedPercent(int percent) {
+    preemptedPercent = percent;
+  }
+
   public void chargeFrames(int frameCount) {
-    cpuNanos += frameCount * frameCostNanos;
+    busyNanos += frameCount * frameCostNanos;
     pausedUntilNanos =
         Math.max(pausedUntilNanos, scheduler.getNowNanos()) + frameCount * frameCostNanos;
     busyUntilNanos = pausedUntilNanos;

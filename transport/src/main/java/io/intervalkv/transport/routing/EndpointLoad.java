@@ -38,8 +38,14 @@ public final class EndpointLoad {
     }
   }
 
-  /** The load moves with a leadership, and would flood the successor before it has a threshold. */
+  /**
+   * The load moves with a leadership, and would flood the successor before it has a threshold. A
+   * stall does not.
+   */
   void inheritThreshold(EndpointLoad predecessor, long nowNanos) {
+    if (predecessor.getThresholdSource() == ThresholdSource.STALL) {
+      return;
+    }
     inheritanceNanos = nowNanos;
     inheritedEndNanos = nowNanos + predecessor.getAdmissionThreshold(nowNanos) * DECAY_NANOS;
   }

@@ -3,6 +3,7 @@ package io.intervalkv.transport.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.flow.Priorities;
+import io.intervalkv.protocol.flow.ThresholdSource;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.ReplyFrame;
 import java.util.List;
@@ -35,6 +36,18 @@ class EndpointLoadTest {
     }
 
     assertThat(successor.getAdmissionThreshold(END_NANOS)).isLessThan(5 * Priorities.SCALE);
+  }
+
+  @Test
+  void inheritsNoThresholdOfStalledPredecessor() {
+    EndpointLoad predecessor = new EndpointLoad();
+    int threshold = ThresholdSource.STALL.markThreshold(8 * Priorities.SCALE);
+    predecessor.recordReply(createReply(threshold), START_NANOS);
+    EndpointLoad other = new EndpointLoad();
+
+    other.inheritThreshold(predecessor, START_NANOS);
+
+    assertThat(other.getAdmissionThreshold(START_NANOS)).isZero();
   }
 
   private static ReplyFrame createReply(int admissionThreshold) {

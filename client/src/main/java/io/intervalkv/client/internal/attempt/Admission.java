@@ -8,6 +8,7 @@ import io.intervalkv.client.internal.limiter.BurstBudget;
 import io.intervalkv.client.internal.limiter.TransactionLimiter;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.flow.ThresholdSource;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
@@ -228,7 +229,7 @@ public final class Admission extends AdmissionQueues.Waiter {
       }
       if (!limiter.queues.isEmpty() && isQueuedBehind(createOverload(shardId))) {
         slowestShardId = shardId;
-        recordThrottling(/* isThrottled= */ true);
+        recordThrottling(/* isThrottled= */ !isLeaderStalled(shardId));
         return recordMissing(createOverload(shardId));
       }
     }
@@ -238,7 +239,7 @@ public final class Admission extends AdmissionQueues.Waiter {
     if (!isWaitingForThreshold() || priority >= getThreshold(slowestShardId, nowNanos)) {
       int threshold = findThreshold(accesses, shardIdGetter, nowNanos);
       isAdmitted = priority >= threshold;
-      recordThrottling(threshold > 0);
+      recordThrottling(threshold > 0 && !isLeaderStalled(slowestShardId));
     }
     if (isAdmitted) {
       missingResource = null;
@@ -267,7 +268,13 @@ public final class Admission extends AdmissionQueues.Waiter {
   }
 
   private Resource createOverload(int shardId) {
-    return new Resource(Cause.THRESHOLD, shardId, /* isSheddable= */ !isBulk);
+    return new Resource(
+        Cause.THRESHOLD, shardId, /* isSheddable= */ !isBulk && !isLeaderStalled(shardId));
+  }
+
+  /** The calls that wait for a stall show no excess load, so none of them is shed. */
+  private boolean isLeaderStalled(int shardId) {
+    return session.getRouter().getLeaderLoad(shardId).getThresholdSource() == ThresholdSource.STALL;
   }
 
   private boolean isQueuedBehind(Resource resource) {
@@ -436,6 +443,7 @@ public final class Admission extends AdmissionQueues.Waiter {
     return switch (leaderLoad.getThresholdSource()) {
       case LOOP -> "the event loop of " + node + " is overloaded";
       case LOG -> "the replication of " + node + " is overloaded";
+      case STALL -> "the replication or the disk of " + node + " has stalled";
       case PROXY -> "the proxy is overloaded";
     };
   }

@@ -368,6 +368,7 @@ final class IntentTable {
     acquisition.blocker =
         new Blocker(state.getKey(), null, holder == null ? TransactionTag.NONE : holder.getTag());
     acquisition.owner.queuedRequestCount++;
+    acquisition.responder.startIntentWait();
     queue.waiters.add(position, acquisition);
     while (queue.countTurns(queue.waiters.size()) > MAX_TURN_COUNT) {
       Acquisition last = queue.waiters.removeLast();
