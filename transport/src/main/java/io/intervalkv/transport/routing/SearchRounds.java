@@ -14,6 +14,12 @@ final class SearchRounds {
 
   private long lastRoundNanos;
 
+  /** The expected delay at the first round of the latest search. */
+  private long initialDelayNanos;
+
+  /** Until this time, the late replies of a slow leader do not postpone the next round. */
+  private long initialDelayExpiryNanos = Long.MIN_VALUE;
+
   /** Not above the delay of any request, and exact after {@link #updateQueueDelay}. */
   private long minQueueNanos;
 
@@ -37,7 +43,11 @@ final class SearchRounds {
     return minQueueNanos > 0;
   }
 
-  void recordRound(long nowNanos) {
+  void recordRound(long expectedDelayNanos, long nowNanos) {
+    if (nowNanos >= initialDelayExpiryNanos) {
+      initialDelayNanos = expectedDelayNanos;
+      initialDelayExpiryNanos = nowNanos + MAX_INTERVAL_NANOS;
+    }
     lastRoundNanos = nowNanos;
   }
 
@@ -61,6 +71,14 @@ final class SearchRounds {
 
   /** Returns the time of the next round while a presumed leader has time to answer. */
   long computeDueNanos(long silenceStartNanos, long expectedDelayNanos) {
+    long dueNanos =
+        computeDueNanosForDelay(silenceStartNanos, Math.min(expectedDelayNanos, initialDelayNanos));
+    return dueNanos < initialDelayExpiryNanos
+        ? dueNanos
+        : computeDueNanosForDelay(silenceStartNanos, expectedDelayNanos);
+  }
+
+  private long computeDueNanosForDelay(long silenceStartNanos, long expectedDelayNanos) {
     // The followers' answers to a round take as long as other replies, a third of that delay.
     long answerNanos = lastRoundNanos == 0 ? 0 : lastRoundNanos + expectedDelayNanos / 3;
     return Math.max(

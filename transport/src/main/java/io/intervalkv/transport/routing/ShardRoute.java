@@ -421,7 +421,7 @@ final class ShardRoute {
     if (nowNanos < computeSearchDueNanos()) {
       return;
     }
-    search.recordRound(nowNanos);
+    search.recordRound(getExpectedDelayNanos(), nowNanos);
     canFollowHint = true;
     for (RequestChannel replica : replicas) {
       sendSearchRequest(replica, nowNanos);
