@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leaders of warm nodes on separate machines. Times are simulated. */
 class GatheredLeadersTest {
@@ -214,24 +213,12 @@ class GatheredLeadersTest {
     "ISOLATION, 150",
     "NO_INBOUND, 150",
     "SLOW_DISK, 150",
-    "LINK_DELAY_25_MS, 300",
-    "LINK_DELAY_100_MS, 250",
+    "LINK_DELAY_25_MS, 250",
+    "LINK_DELAY_100_MS, 150",
     "SLOW_CPU, 250"
   })
   void failsOverWholeGroupWithoutSecondWave(FailoverTest.Fault fault, long maxLatencyMillis) {
-    assertFailover(fault, maxLatencyMillis, /* seedCount= */ 3);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "About one seed in 8 takes up to 360 ms, of which 120 ms are the detection",
-      withExceptions = AssertionError.class)
-  void failsOverFromSlightlySlowLinkWithin250Millis() {
-    assertFailover(FailoverTest.Fault.LINK_DELAY_25_MS, 250, /* seedCount= */ 100);
-  }
-
-  private void assertFailover(FailoverTest.Fault fault, long maxLatencyMillis, int seedCount) {
-    for (int seed = 1; seed <= seedCount; seed++) {
+    for (int seed = 1; seed <= 3; seed++) {
       startLoad(seed, createConfiguration(3), 50);
       load.measurePeriod(Duration.ofSeconds(12));
       load.setRate(1000);

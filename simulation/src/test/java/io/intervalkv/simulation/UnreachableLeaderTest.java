@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Machine;
 import io.intervalkv.simulation.runtime.Scheduler;
 import io.intervalkv.simulation.runtime.Trace;
@@ -79,6 +81,35 @@ class UnreachableLeaderTest {
     blockPort(nodeId);
 
     readAllShardsWithRetries();
+  }
+
+  /**
+   * A lost packet blocks the client's connection, and the follower's relay needs large ones too.
+   */
+  @Test
+  void replacesALeaderWhoseLinkLosesLargePackets() {
+    advanceSeconds(10);
+    Database database = connectClient();
+    Key key = ScriptedClusterFixture.findKey(database, 1);
+    Transaction transaction = database.beginTransaction();
+    transaction.put(key, new byte[2000]);
+    cluster.waitForResult(transaction.commitAsync());
+    advanceSeconds(1);
+    SimulatedNode leader = cluster.findLeader(1).orElseThrow();
+    Machine client = cluster.getRunningClients().getLast().getMachine();
+
+    FrameRule _ =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    (frame.source().equals(leader.getMachine())
+                            || frame.target().equals(leader.getMachine()))
+                        && (frame.bytes().length > 1500 || frame.target().equals(client)));
+
+    assertThat(cluster.waitForResult(database.beginTransaction().getAsync(key))).isPresent();
+    advanceSeconds(30);
+    assertThat(cluster.findLeader(1).orElseThrow()).isNotEqualTo(leader);
   }
 
   @Test

@@ -15,6 +15,15 @@ public final class FailureDetector {
   /** Exclusions are limited to about one part in this many of the time. */
   private static final int EXCLUSION_RATE_DIVISOR = 20;
 
+  /** A link is slow after this many ticks. The silence at the onset of its delay counts. */
+  private static final int MIN_LATE_ECHO_TICK_COUNT = 5;
+
+  /** The last of those ticks need slow round trips, which the backlog of a stall does not have. */
+  private static final int MIN_SLOW_ROUND_TRIP_TICK_COUNT = 2;
+
+  /** A round trip that is this many times below the limit confirms another follower's campaign. */
+  private static final int CONFIRMATION_FACTOR = 2;
+
   private final FailureDetectionSettings settings;
   private final long tickNanos;
   private final LongSupplier runningClock;
@@ -22,6 +31,10 @@ public final class FailureDetector {
   private final StallEstimator stalls = new StallEstimator();
   private long lastPingRunningNanos;
   private long recentExclusionNanos;
+  private long lateEchoTickCount;
+  private long slowRoundTripTickCount;
+  private long raisedRoundTripTickCount;
+  private boolean isSlowLinkConfirmed;
   private double peerUtilization;
   private boolean hasReportedImpairment;
   private boolean isDisconnected;
@@ -67,7 +80,7 @@ public final class FailureDetector {
     return isExcluded;
   }
 
-  /** Returns whether the latest round trip was much longer than that to the nearest peer. */
+  /** Returns whether the present round trip is much longer than that to the nearest peer. */
   public boolean isLastRoundTripSlow() {
     return isLastRoundTripSlow;
   }
@@ -78,6 +91,19 @@ public final class FailureDetector {
    */
   public void setLocalOverload(boolean isOverloaded) {
     hasLocalOverload = isOverloaded;
+  }
+
+  /**
+   * Reports that a healthy follower campaigns against the peer, so that less evidence excludes it.
+   * That follower already ignores the peer, and its shorter log cannot win without this loop.
+   */
+  public void recordCampaign() {
+    long tickCount =
+        Math.max(raisedRoundTripTickCount, isLastRoundTripSlow ? lateEchoTickCount : 0);
+    if (tickCount >= MIN_SLOW_ROUND_TRIP_TICK_COUNT && !isDisconnected) {
+      isSlowLinkConfirmed = true;
+      isExcluded = recentExclusionNanos < settings.getMaxExclusionNanos();
+    }
   }
 
   /** Formats the measurements on which a campaign against the peer rests. */
@@ -99,6 +125,11 @@ public final class FailureDetector {
   /** Omits the stalls of this loop. */
   long getNanosSinceLastPing() {
     return runningClock.getAsLong() - lastPingRunningNanos;
+  }
+
+  /** Returns the last round trip, plus the time by which the next ping is overdue. */
+  long getEchoAgeNanos() {
+    return delays.getLastRoundTripNanos() + Math.max(0, getNanosSinceLastPing() - tickNanos);
   }
 
   DelayEstimator getDelays() {
@@ -133,20 +164,36 @@ public final class FailureDetector {
 
   /**
    * @param bestRoundTripNanos the lowest sustained round trip to any responsive peer
+   * @param bestEchoAgeNanos the lowest {@link #getEchoAgeNanos} of those peers. It rises at once if
+   *     this loop's own link has become slow.
    * @param isCongested whether this loop's own entries queue on all links, so that it would be no
    *     better leader
    * @param hasStalled whether this loop has just omitted pings, which the peer then reports as lost
    */
-  void updateExclusion(long bestRoundTripNanos, boolean isCongested, boolean hasStalled) {
-    isLastRoundTripSlow =
-        !isCongested
-            && !hasLocalOverload
-            && isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos);
+  void updateExclusion(
+      long bestRoundTripNanos, long bestEchoAgeNanos, boolean isCongested, boolean hasStalled) {
+    boolean isEchoLate = isLinkMuchSlower(getEchoAgeNanos(), bestRoundTripNanos);
+    lateEchoTickCount = isEchoLate ? lateEchoTickCount + 1 : 0;
+    slowRoundTripTickCount =
+        isLinkMuchSlower(delays.getLastRoundTripNanos(), bestRoundTripNanos)
+            ? slowRoundTripTickCount + 1
+            : 0;
+    boolean isComparable = !isCongested && !hasLocalOverload;
+    isLastRoundTripSlow = isComparable && isEchoLate;
+    boolean isRaised =
+        isComparable
+            && isLinkMuchSlower(
+                CONFIRMATION_FACTOR * delays.getLastRoundTripNanos(),
+                CONFIRMATION_FACTOR * Math.min(bestRoundTripNanos, delays.getLastRoundTripNanos()));
+    raisedRoundTripTickCount = isRaised ? raisedRoundTripTickCount + 1 : 0;
+    isSlowLinkConfirmed &= isRaised || isLastRoundTripSlow;
+    boolean isLinkSlow =
+        isLastRoundTripSlow
+            && lateEchoTickCount >= MIN_LATE_ECHO_TICK_COUNT
+            && slowRoundTripTickCount >= MIN_SLOW_ROUND_TRIP_TICK_COUNT
+            && isLinkMuchSlower(getEchoAgeNanos(), bestEchoAgeNanos);
     boolean isImpaired =
-        !isCongested
-            && ((hasReportedImpairment && !hasStalled)
-                || (!hasLocalOverload
-                    && isLinkMuchSlower(delays.getSustainedRoundTripNanos(), bestRoundTripNanos)));
+        isLinkSlow || isSlowLinkConfirmed || (hasReportedImpairment && !isCongested && !hasStalled);
     isExcluded = isImpaired && recentExclusionNanos < settings.getMaxExclusionNanos();
     if (isExcluded) {
       recentExclusionNanos += tickNanos;

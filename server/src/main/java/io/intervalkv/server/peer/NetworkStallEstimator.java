@@ -34,8 +34,11 @@ final class NetworkStallEstimator {
     longestNanos *= StrictMath.pow(decay, 1.0 / HALF_LIFE_FACTOR);
   }
 
-  /** Returns the lowest election timeout that covers the next stall, and the interval before it. */
+  /**
+   * Returns the lowest election timeout that covers the next stall, and the interval before it. A
+   * stall is measured from the first ping that it delays, so it may have begun one interval earlier.
+   */
   long getMinTimeoutNanos(long pingIntervalNanos) {
-    return Math.min(pingIntervalNanos + (long) (TAIL_FACTOR * longestNanos), MAX_TIMEOUT_NANOS);
+    return Math.min(pingIntervalNanos + (long) (TAIL_FACTOR * (longestNanos + pingIntervalNanos)), MAX_TIMEOUT_NANOS);
   }
 }

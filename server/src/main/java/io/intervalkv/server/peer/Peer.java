@@ -201,7 +201,7 @@ public final class Peer {
 
   /** Starts to update {@link #hasPortProbeFailed}. */
   public void probePort() {
-    portProbe.startProbing();
+    portProbe.startProbingWithLargeRequest();
   }
 
   /** Returns whether this loop is known to be unable to connect to the peer. */
@@ -293,6 +293,11 @@ public final class Peer {
   /** Returns the probation after this peer was last unreachable, stopping or much slower. */
   public Probation getProbation() {
     return probation;
+  }
+
+  /** Returns whether the peer has been unreachable or much slower in the last seconds. */
+  public boolean hasFailedRecently() {
+    return !probation.hasMinimumEnded(loop.getMonotonicNanos());
   }
 
   boolean isReplicationDelayed() {
@@ -436,7 +441,7 @@ public final class Peer {
       isReachable = true;
       lastRefusal = "";
       if (!monitor.isDialerOf(endpoint)) {
-        probePort();
+        portProbe.startProbing();
       }
       LOGGER.info("{} is connected to {}", monitor.describeLocalEndpoint(), this);
     }

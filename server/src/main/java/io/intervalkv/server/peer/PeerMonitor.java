@@ -273,11 +273,13 @@ public final class PeerMonitor {
     int count = 0;
     stallsNanos[count++] = localStalls.getRecurringStallNanos();
     bestRoundTripNanos = Long.MAX_VALUE;
+    long bestEchoAgeNanos = Long.MAX_VALUE;
     for (Peer peer : activePeers) {
       stallsNanos[count++] = peer.getDetector().getRecurringStallNanos();
       long sustainedNanos = peer.getDetector().getDelays().getSustainedRoundTripNanos();
       if (peer.isResponsive() && sustainedNanos > 0) {
         bestRoundTripNanos = Math.min(bestRoundTripNanos, sustainedNanos);
+        bestEchoAgeNanos = Math.min(bestEchoAgeNanos, peer.getDetector().getEchoAgeNanos());
       }
     }
     Arrays.sort(stallsNanos);
@@ -290,7 +292,10 @@ public final class PeerMonitor {
     for (Peer peer : activePeers) {
       peer.getDetector()
           .updateExclusion(
-              bestRoundTripNanos, nowNanos < congestionEndNanos, nowNanos < stallExpiryNanos);
+              bestRoundTripNanos,
+              bestEchoAgeNanos,
+              nowNanos < congestionEndNanos,
+              nowNanos < stallExpiryNanos);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.intervalkv.server.peer;
 
+import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.RequestFrame;
@@ -7,6 +8,7 @@ import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +32,27 @@ final class PortProbe implements ConnectionListener {
   private static final RequestFrame REQUEST =
       new RequestFrame(1, 0, 0, new Request.GetClusterMap());
 
+  /** Exceeds a jumbo frame. No shard has this id, so the reply is a short failure. */
+  private static final RequestFrame LARGE_REQUEST =
+      new RequestFrame(
+          1,
+          Integer.MAX_VALUE,
+          0,
+          new Request.Read(
+              0,
+              Request.Read.LATEST,
+              IntStream.range(0, 4)
+                  .mapToObj(index -> Key.of(Integer.toString(index).repeat(2500)))
+                  .map(key -> key.withNamespace(Key.PROBE_NAMESPACE))
+                  .toList()));
+
   private final String peerName;
   private final Function<ConnectionListener, Connection> dialer;
   private @Nullable Connection connection;
   private long remainingNanos;
   private int failureCount;
   private boolean isRunning;
+  private RequestFrame request = REQUEST;
   private boolean hasFailed;
 
   PortProbe(String peerName, Function<ConnectionListener, Connection> dialer) {
@@ -45,6 +62,12 @@ final class PortProbe implements ConnectionListener {
 
   /** Lets later ticks connect until the peer has answered. */
   void startProbing() {
+    isRunning = true;
+  }
+
+  /** Like {@link #startProbing}, but also fails on a path that loses only large packets. */
+  void startProbingWithLargeRequest() {
+    request = LARGE_REQUEST;
     isRunning = true;
   }
 
@@ -65,13 +88,13 @@ final class PortProbe implements ConnectionListener {
     if (failureCount >= MIN_FAILURE_COUNT && !hasFailed) {
       hasFailed = true;
       LOGGER.warn(
-          "{} sends pings, but accepts no connection from this node. Check its address and its"
-              + " firewall",
+          "{} sends pings, but accepts no connection from this node. Check its address, its"
+              + " firewall and the MTU of its link",
           peerName);
     }
     remainingNanos = MIN_TIMEOUT_NANOS << Math.min(failureCount, MAX_DOUBLING_COUNT);
     connection = dialer.apply(this);
-    connection.send(REQUEST);
+    connection.send(request);
   }
 
   /** Discards the attempts so far, and keeps the result of {@link #hasFailed}. */
@@ -91,6 +114,7 @@ final class PortProbe implements ConnectionListener {
     }
     hasFailed = false;
     isRunning = false;
+    request = REQUEST;
     resetAttempts();
   }
 

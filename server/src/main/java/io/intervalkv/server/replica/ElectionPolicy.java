@@ -97,6 +97,13 @@ final class ElectionPolicy {
         || (message instanceof RaftMessage.VoteResponse response && response.isPreVote())) {
       backoff.recordPreVote();
     }
+    if (message instanceof RaftMessage.VoteRequest request
+        && request.isPreVote()
+        && followedLeaderId != Endpoints.NONE
+        && followedLeaderId != sender.getEndpoint()
+        && !sender.hasFailedRecently()) {
+      peers.getPeer(followedLeaderId).getDetector().recordCampaign();
+    }
     boolean isExcluded = isExcluded(sender.getDetector()) && message.term() == raft.getTerm();
     if (isExcluded && message instanceof RaftMessage.AppendRequest) {
       lastAppend = new WithheldAppend(sender, message);
