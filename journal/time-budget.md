@@ -158,3 +158,8 @@ Question for 115 machines: where is the time of the slowest 1% on the code with 
 A patched build switches those two by the wall clock, and logs the stages of sampled transactions with their time and node. Nine servers rehearse the commands first; they have neither the slowest of 30 leaders nor its packets.
 
 Question for 9 servers and 12 small client machines: where does the first quarter of a second of a successor go? It needs the 2,000 sessions and the packets of a leader at full scale, but only three groups. A switch moves the leaders every 5 s.
+
+## The fourth table
+
+Questions for 115 machines: do the fixes for catch-ups, false overloads and needless elections keep the limits through each fault and its end? What does leaving a host by its steal gain, if half of the groups use it at a time?
+And what breaks first at twice the rate, with twice the sessions, at a skew of 0.99, on cold nodes, and when a zone returns? Only the full scale has the hottest keys and the slowest hosts.
