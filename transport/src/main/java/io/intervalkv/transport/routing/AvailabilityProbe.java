@@ -1,11 +1,7 @@
 package io.intervalkv.transport.routing;
 
-import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.cluster.HashRange;
 import io.intervalkv.protocol.message.Reply;
-import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,6 +10,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class AvailabilityProbe implements ShardRequester.ReplyHandler {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Bounds the new probes per second in a large outage. The route repeats a pending one. */
+  private static final long TIMEOUT_NANOS_PER_ROUTE = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Otherwise all idle clients would probe the last replica of a failed shard forever. */
   private static final long MAX_UNUSED_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -46,10 +45,14 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
 
   private void sendProbe() {
     isActive = true;
+    long timeoutNanos =
+        Math.min(
+            Math.max(TIMEOUT_NANOS, router.getUnavailableRouteCount() * TIMEOUT_NANOS_PER_ROUTE),
+            MAX_UNUSED_NANOS);
     router.sendRequest(
         shardId,
-        createRequest(router.getClusterMap().getShard(shardId).range()),
-        loop.getMonotonicNanos() + router.extendTimeout(TIMEOUT_NANOS),
+        router.createProbeRequest(shardId),
+        loop.getMonotonicNanos() + router.extendTimeout(timeoutNanos),
         this);
   }
 
@@ -66,19 +69,6 @@ final class AvailabilityProbe implements ShardRequester.ReplyHandler {
         && !router.isFull()
         && router.getClusterMap().hasShard(shardId)) {
       sendProbe();
-    }
-  }
-
-  static Request createRequest(HashRange range) {
-    return new Request.Read(0, Request.Read.LATEST, List.of(findKeyInRange(range)));
-  }
-
-  private static Key findKeyInRange(HashRange range) {
-    for (long candidate = 0; ; candidate++) {
-      Key key = Key.of(Long.toString(candidate));
-      if (range.contains(key.getHashPosition())) {
-        return key.withNamespace(Key.PROBE_NAMESPACE);
-      }
     }
   }
 }

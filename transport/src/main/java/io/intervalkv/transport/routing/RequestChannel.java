@@ -22,6 +22,7 @@ final class RequestChannel {
   /** After a partition, a new connection works long before TCP retransmits on the old one. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long SILENT_REPETITION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_PART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_QUEUED_BYTES = 8 * 1024 * 1024;
 
@@ -51,6 +52,10 @@ final class RequestChannel {
   private int closeCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long reconnectNanos;
+
+  // The shard that may repeat its requests while the endpoint is silent, and until when.
+  private int repeatingShardId;
+  private long repetitionEndNanos = Long.MIN_VALUE;
 
   /** The time of the first request that no frame has followed, or 0. */
   private long silenceStartNanos;
@@ -136,6 +141,22 @@ final class RequestChannel {
 
   boolean isBackingOff(long nowNanos) {
     return connection == null && nowNanos < reconnectNanos;
+  }
+
+  /**
+   * Returns whether to repeat a request on the connection that has its unanswered copy. A silent
+   * endpoint gets the repetitions of one shard per interval, whose reply shows that it has dropped
+   * requests. More would wait in a stalled node or proxy, and overload the cluster afterwards.
+   */
+  boolean tryStartRepetition(int shardId, long nowNanos) {
+    if (getUnansweredNanos(nowNanos) <= SILENT_REPETITION_INTERVAL_NANOS) {
+      return true;
+    }
+    if (nowNanos >= repetitionEndNanos) {
+      repeatingShardId = shardId;
+      repetitionEndNanos = nowNanos + SILENT_REPETITION_INTERVAL_NANOS;
+    }
+    return shardId == repeatingShardId;
   }
 
   /** Returns false, and sends nothing, during the backoff or if too many bytes are queued. */

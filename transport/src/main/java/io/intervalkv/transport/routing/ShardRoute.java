@@ -455,6 +455,12 @@ final class ShardRoute {
       return copy.getResendNanos();
     }
     int closeCount = target.getCloseCount();
+    if (copy != null
+        && copy.closeCount == closeCount
+        && !target.tryStartRepetition(shardId, nowNanos)) {
+      // The skipped repetition postpones the next one like a sent one.
+      return request.recordCopy(target, getExpectedDelayNanos(), nowNanos);
+    }
     // A request is relayed at most once, so relays form no cycle.
     boolean mayRelay = target == leader && request.assertedOrigin == null;
     int unreachableEndpoint = mayRelay ? bypass.probeUnreachableEndpoint(nowNanos) : Endpoints.NONE;

@@ -67,6 +67,8 @@ public final class ShardRouter implements ShardRequester {
   private final ClusterMapRefresher refresher;
   private final Map<Integer, ShardRoute> routesByNodeId = new LinkedHashMap<>();
   private final Map<Integer, AvailabilityProbe> probesByShardId = new HashMap<>();
+  private final ProbeKeys probeKeys = new ProbeKeys();
+  private int unavailableRouteCount;
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
   private volatile ClusterMap map;
@@ -313,7 +315,7 @@ public final class ShardRouter implements ShardRequester {
     long timeoutNanos = computeUnavailableDelayNanos(getRoute(shardId));
     sendRequest(
         shardId,
-        AvailabilityProbe.createRequest(map.getShard(shardId).range()),
+        createProbeRequest(shardId),
         Math.min(deadlineNanos, loop.getMonotonicNanos() + timeoutNanos),
         handler);
   }
@@ -438,6 +440,15 @@ public final class ShardRouter implements ShardRequester {
     }
   }
 
+  Request createProbeRequest(int shardId) {
+    return new Request.Read(0, Request.Read.LATEST, List.of(probeKeys.findKey(map, shardId)));
+  }
+
+  /** Returns how many routes were unavailable in the last sweep. */
+  int getUnavailableRouteCount() {
+    return unavailableRouteCount;
+  }
+
   boolean isClosed() {
     return scope.isClosed();
   }
@@ -494,14 +505,18 @@ public final class ShardRouter implements ShardRequester {
   private void sweepRoutes() {
     long nowNanos = loop.getMonotonicNanos();
     List<PendingRequest> expiredRequests = new ArrayList<>();
+    int routeCount = 0;
     for (ShardRoute route : List.copyOf(sweepTimer.getActiveRoutes())) {
       if (route.hasRequests()) {
         route.recordLeaderProgress(nowNanos);
         probeIfSilent(route, nowNanos);
         searchMapIfSilent(route, nowNanos);
         route.sweepRequests(nowNanos, expiredRequests);
+        routeCount += isUnavailable(route) ? 1 : 0;
       }
     }
+    unavailableRouteCount = routeCount;
+    sweepTimer.recordUnavailableRoutes(routeCount, nowNanos);
     expiredRequests.forEach(requests::removeRequest);
     for (PendingRequest request : expiredRequests) {
       linkDelay.recordExpiry(request);

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class SweepTimer {
   static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  // Some route of a large outage is always due, and each sweep visits all of them.
+  private static final long DELAY_NANOS_PER_UNAVAILABLE_ROUTE = TimeUnit.MICROSECONDS.toNanos(250);
+  private static final long MAX_OUTAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final EventLoop loop;
   private final Runnable sweep;
 
@@ -22,6 +26,9 @@ final class SweepTimer {
   private EventLoop.@Nullable Timer timer;
   private long expiryNanos = Long.MAX_VALUE;
   private long lastUpdateNanos;
+
+  /** No sweep runs before this time. */
+  private long minExpiryNanos = Long.MIN_VALUE;
 
   SweepTimer(EventLoop loop, Runnable sweep) {
     this.loop = loop;
@@ -39,6 +46,12 @@ final class SweepTimer {
       activeRoutes.add(route);
     }
     advanceTimer(route.getSweepDueNanos(), nowNanos);
+  }
+
+  /** Spaces the sweeps so that their cost per second does not grow with {@code routeCount}. */
+  void recordUnavailableRoutes(int routeCount, long nowNanos) {
+    minExpiryNanos =
+        nowNanos + Math.min(routeCount * DELAY_NANOS_PER_UNAVAILABLE_ROUTE, MAX_OUTAGE_DELAY_NANOS);
   }
 
   /** Must follow each sweep, and each change of several routes. */
@@ -81,7 +94,7 @@ final class SweepTimer {
   }
 
   private void advanceTimer(long dueNanos, long nowNanos) {
-    long newExpiryNanos = Math.max(dueNanos, nowNanos + MIN_DELAY_NANOS);
+    long newExpiryNanos = Math.max(dueNanos, Math.max(minExpiryNanos, nowNanos + MIN_DELAY_NANOS));
     if (newExpiryNanos < expiryNanos) {
       cancel();
       expiryNanos = newExpiryNanos;

@@ -2,6 +2,7 @@ package io.intervalkv.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.transport.Acceptor;
@@ -65,7 +66,7 @@ class SessionIoLoopTest {
           connection =
               loop.connect(
                   new NodeAddress("127.0.0.1", server.getPort()),
-                  new Handshake(Handshake.Purpose.REQUESTS, 5, 0, 0),
+                  new Handshake(Handshake.Purpose.REQUESTS, 5, Endpoints.NONE, 0),
                   createListener(
                       frame -> {
                         echoCount++;

@@ -2,6 +2,7 @@ package io.intervalkv.client.internal.limiter;
 
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.FlowControlSettings;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,13 +13,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The attempts of a session that wait for their admission. Each resource has its own queue, so that
  * it delays no attempt that does not need it. Only the oldest attempts of a queue try again, so
- * none starves, and a long queue costs no more CPU than a short one. Confined to the loop.
+ * none starves, and a long queue costs no more CPU than a short one. The queues of all shards take
+ * turns on one timer, so many of them cost no more than a few. Confined to the loop.
  */
 public final class AdmissionQueues {
   private static final long MIN_BACKOFF_NANOS = FlowControlSettings.DEFAULT.minBackoffNanos();
   private static final long MAX_BACKOFF_NANOS = 4 * MIN_BACKOFF_NANOS;
   private static final int MIN_BATCH_COUNT = 8;
   private static final int INITIAL_BATCH_COUNT = 32;
+
+  /** A batch ends after this many queues that it could not empty. */
+  private static final int MAX_BLOCKED_QUEUE_COUNT = 8;
+
+  private static final int ALL_SHARDS = -1;
 
   /** Why an attempt waits. */
   public enum Cause {
@@ -65,6 +72,7 @@ public final class AdmissionQueues {
   private final CallWindow window;
   private final StartQueue startQueue;
   private final Map<Resource, Queue> queues = new HashMap<>();
+  private final Map<Resource, Poller> pollers = new HashMap<>();
   private long lastSequenceNumber;
 
   // Any thread may read these.
@@ -109,7 +117,7 @@ public final class AdmissionQueues {
     queue.waiters.add(waiter);
     queue.countWaiters(1);
     if (isRefusedByNode) {
-      queue.reduceBatch();
+      queue.poller.reduceBatch();
     }
   }
 
@@ -117,16 +125,57 @@ public final class AdmissionQueues {
   public void wakeQueue(Resource resource) {
     Queue queue = queues.get(resource);
     if (queue != null) {
-      queue.timer.cancel();
-      queue.batchCount = Math.max(queue.batchCount, queue.waiters.size());
-      queue.timer = loop.schedule(0, queue::resumeWaiters);
+      Poller poller = queue.poller;
+      poller.timer.cancel();
+      poller.batchCount = Math.max(poller.batchCount, queue.waiters.size());
+      poller.timer = loop.schedule(0, poller::resumeWaiters);
     }
+  }
+
+  private static Resource findPollerKey(Resource resource) {
+    return switch (resource.cause) {
+      case THRESHOLD, OUTAGE -> new Resource(resource.cause, ALL_SHARDS, resource.isSheddable);
+      case BURST, LARGE_COMMITS -> resource;
+    };
   }
 
   private final class Queue {
     final TreeSet<Waiter> waiters =
         new TreeSet<>(Comparator.comparingLong(waiter -> waiter.sequenceNumber));
     final Resource resource;
+    final Poller poller;
+
+    Queue(Resource resource) {
+      this.resource = resource;
+      this.poller = pollers.computeIfAbsent(findPollerKey(resource), Poller::new);
+      poller.polledQueues.addLast(this);
+    }
+
+    void countWaiters(int count) {
+      waiterCount.addAndGet(count);
+      sheddableCount.addAndGet(resource.isSheddable ? count : 0);
+      startQueue.wakeQueue();
+    }
+
+    /** While the excess is refused anyway, the newest attempt has the most time left. */
+    boolean tryResumeNext() {
+      if (waiters.isEmpty()
+          || !(resource.isSheddable
+              || window.checkOpen(Long.MAX_VALUE, loop.getMonotonicNanos()))) {
+        return false;
+      }
+      Waiter waiter =
+          resource.isSheddable && shedding.isShedding() ? waiters.last() : waiters.first();
+      waiter.leaveQueue();
+      waiter.resumeAttempt();
+      return !equals(waiter.queue);
+    }
+  }
+
+  /** Resumes the attempts of its queues in batches. */
+  private final class Poller {
+    final ArrayDeque<Queue> polledQueues = new ArrayDeque<>(1);
+    private final Resource resource;
     EventLoop.Timer timer;
 
     /** Twice the previous batch, so that a backlog does not start all at once. */
@@ -134,7 +183,7 @@ public final class AdmissionQueues {
 
     private long progressNanos = loop.getMonotonicNanos();
 
-    Queue(Resource resource) {
+    Poller(Resource resource) {
       this.resource = resource;
       this.timer = scheduleBatch();
     }
@@ -154,42 +203,36 @@ public final class AdmissionQueues {
           });
     }
 
-    void countWaiters(int count) {
-      waiterCount.addAndGet(count);
-      sheddableCount.addAndGet(resource.isSheddable ? count : 0);
-      startQueue.wakeQueue();
-    }
-
     void reduceBatch() {
       batchCount = Math.max(MIN_BATCH_COUNT, batchCount / 4);
     }
 
     void resumeWaiters() {
       int resumedCount = 0;
-      while (resumedCount < batchCount
-          && !waiters.isEmpty()
-          && (resource.isSheddable || window.checkOpen(Long.MAX_VALUE, loop.getMonotonicNanos()))
-          && tryResumeNext()) {
-        resumedCount++;
-        progressNanos = loop.getMonotonicNanos();
+      int blockedCount = 0;
+      for (int queueCount = polledQueues.size();
+          queueCount > 0 && resumedCount < batchCount && blockedCount < MAX_BLOCKED_QUEUE_COUNT;
+          queueCount--) {
+        Queue queue = polledQueues.removeFirst();
+        while (resumedCount < batchCount && queue.tryResumeNext()) {
+          resumedCount++;
+          progressNanos = loop.getMonotonicNanos();
+        }
+        while (!queue.waiters.isEmpty() && queue.waiters.first().tryShedAttempt()) {}
+        if (queue.waiters.isEmpty()) {
+          queues.remove(queue.resource);
+        } else {
+          polledQueues.addLast(queue);
+          blockedCount++;
+        }
       }
       batchCount = Math.max(MIN_BATCH_COUNT, 2 * resumedCount);
-      while (!waiters.isEmpty() && waiters.first().tryShedAttempt()) {}
-      timer.cancel(); // A resumed attempt may have woken this queue.
-      if (waiters.isEmpty()) {
-        queues.remove(resource);
+      timer.cancel(); // A resumed attempt may have woken this poller.
+      if (polledQueues.isEmpty()) {
+        pollers.remove(resource);
       } else {
         timer = scheduleBatch();
       }
-    }
-
-    /** While the excess is refused anyway, the newest attempt has the most time left. */
-    private boolean tryResumeNext() {
-      Waiter waiter =
-          resource.isSheddable && shedding.isShedding() ? waiters.last() : waiters.first();
-      waiter.leaveQueue();
-      waiter.resumeAttempt();
-      return !equals(waiter.queue);
     }
   }
 }

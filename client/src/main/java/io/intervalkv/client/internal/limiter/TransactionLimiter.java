@@ -243,7 +243,11 @@ public final class TransactionLimiter {
         result.handle((value, error) -> null);
     startQueue.addBlockingCall(
         new StartQueue.Call(() -> start.complete(null), start::complete), deadlineNanos);
-    return Futures.awaitResult(start);
+    refusal = Futures.awaitResult(start);
+    // A virtual thread may have waited for a carrier, and would do so again after its first read.
+    return refusal == null && loop.getMonotonicNanos() >= deadlineNanos
+        ? startQueue.createRefusal(/* isLocal= */ true, "the call did not start in time")
+        : refusal;
   }
 
   /** Counts a call until {@code result} is complete, without applying any bound. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,25 @@ class BlockingAcceptanceTest {
         .isNull();
     assertThat(concurrentTasks).isEmpty();
     assertThat(limiter.refuseExcessCall(memory)).hasMessageContaining("share of the heap");
+  }
+
+  @Test
+  void refusesAQueuedCallWhoseThreadResumesAfterItsDeadline() {
+    ManualEventLoop loop = new ManualEventLoop();
+    TransactionLimiter limiter = new TransactionLimiter(loop, 1 << 30, task -> false, () -> 1);
+    long deadlineNanos = loop.getNanosAfterMillis(10_000);
+    limiter.startQueue.addCall(new StartQueue.Call(() -> {}, refusal -> {}), deadlineNanos);
+
+    assertThat(
+            limiter.acceptBlockingCall(
+                new CompletableFuture<>(),
+                limiter.getBodyMemory(getClass()),
+                deadlineNanos,
+                () -> {
+                  limiter.startQueue.close(); // A closed queue starts each call on its own thread.
+                  loop.advanceClocks(Duration.ofSeconds(10));
+                }))
+        .hasMessageContaining("did not start in time");
   }
 
   private EventLoop addConcurrentTasks(EventLoop loop) {
