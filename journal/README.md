@@ -78,6 +78,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 
 - [Admission control](overload.md)
 - [Admission in the nodes](node-admission.md)
+- [The signals of admission and saturation](admission-signals.md)
 - [One limiter in the session](session-limiter.md)
 - [800 blocking sessions never recovered from a burst](burst-of-blocking-sessions.md)
 - [The cost of an almost idle blocking session](blocking-sessions.md)

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.flow.Priorities;
+import io.intervalkv.protocol.flow.ThresholdSource;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -415,6 +416,20 @@ class AdmissionTest extends ScriptedSessionFixture {
 
     offerReads(1200, 1000);
     assertThat(errors.size()).isGreaterThan(500);
+  }
+
+  @Test
+  void shedsNothingWhileTheLeaderReportsAStall() {
+    cluster.admissionThreshold = ThresholdSource.STALL.markThreshold(12 * Priorities.SCALE);
+    cluster.script = call -> call.sendReply(new Reply.Failure(ErrorCode.NOT_ADMITTED, ""));
+    offerReads(1200, 3000);
+
+    cluster.admissionThreshold = 0;
+    cluster.script = call -> call.sendReply(new Reply.ReadReply(List.of(createRead(1, 1))));
+    loop.advanceMillis(2000);
+
+    assertThat(errors).isEmpty();
+    assertThat(completedCount).isEqualTo(3600);
   }
 
   @Test

@@ -36,9 +36,12 @@ final class NetworkStallEstimator {
 
   /**
    * Returns the lowest election timeout that covers the next stall, and the interval before it. A
-   * stall is measured from the first ping that it delays, so it may have begun one interval earlier.
+   * stall is measured from the first ping that it delays, so it may have begun one interval
+   * earlier.
    */
   long getMinTimeoutNanos(long pingIntervalNanos) {
-    return Math.min(pingIntervalNanos + (long) (TAIL_FACTOR * (longestNanos + pingIntervalNanos)), MAX_TIMEOUT_NANOS);
+    return Math.min(
+        pingIntervalNanos + (long) (TAIL_FACTOR * (longestNanos + pingIntervalNanos)),
+        MAX_TIMEOUT_NANOS);
   }
 }

@@ -21,6 +21,7 @@ import io.intervalkv.protocol.runtime.IntrusiveList;
 import io.intervalkv.server.metrics.LoopDiagnostics;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
+import io.intervalkv.transport.diagnostics.Phase;
 import io.intervalkv.transport.diagnostics.SlowLog;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import io.intervalkv.transport.testing.ScriptedCluster;
@@ -93,6 +94,22 @@ class RequestDispatcherTest {
 
     servedRequests.get(0).detachResponder();
     assertThat(servedRequests.get(1).tryMarkBlocked()).isTrue();
+  }
+
+  @Test
+  void countsReadAgainAfterItsWaitForAnIntent() {
+    dispatcher.startServing(new SingleShardHost());
+    for (int index = 0; index < 3; index++) {
+      sendRequest(SHARD_ID, READ);
+      servedRequests.getLast().startIntentWait();
+    }
+    assertThat(servedRequests).hasSize(3);
+
+    servedRequests.get(0).sendReply(REPLY);
+    servedRequests.get(1).endPhase(Phase.INTENT_WAIT, null);
+    servedRequests.get(2).detachResponder();
+    sendRequest(SHARD_ID, READ);
+    assertThat(servedRequests).hasSize(3);
   }
 
   @Test

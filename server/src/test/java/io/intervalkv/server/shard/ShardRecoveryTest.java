@@ -187,6 +187,17 @@ class ShardRecoveryTest {
     checkEarlyResolution();
   }
 
+  @Test
+  void keepsResolvingInheritedVotesAtOnceAfterALateDecision() {
+    decideAfter(1000);
+    shard.sendPrepare(shard.createHomeId(), write);
+
+    shard.changeLeader();
+    shard.advanceMillis(20);
+
+    assertThat(shard.eventCounts).containsEntry("resolutions", 1);
+  }
+
   /** The other participant answers no resolver meanwhile. */
   private void decideAfter(int delayMillis) {
     AttemptId id = shard.createHomeId();
