@@ -18,6 +18,8 @@ An overwritten document was read three times: its head twice, and then the pinne
 | No older versions in large entries | A reader cannot tell these from the entries of earlier releases, also those written after a rollback. Not built |
 | **The bound, and the oldest version in the stub** | Chosen. The stubs of format 6 matter only to reads at a version from before the finalization |
 
+With both, the tester's enumeration returned its 100 rows in 0.4 s, and the node read 33 MiB; one run. A node of 0.3.0 with 6,000 documents was upgraded, rewritten, rolled back, upgraded again and finalized, with equal exports across each change.
+
 **Tests.** `OldVersionReadTest`. `RangeReadModelTest` and `StateStoreModelTest` have `matchesModelWithStubsOfBothFormats`.
 
 **Cost.** One byte per large row, or up to ten with older versions. A scan whose later writes exceed 4 MiB of read entries cannot be ordered before them, and its transaction repeats.

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +33,11 @@ import org.jspecify.annotations.Nullable;
  * addresses only leaders.
  */
 final class ChecksumRound {
-  /** Enough to read tens of gigabytes on one node. */
-  private static final long REPLY_TIMEOUT_MINUTES = 10;
+  /** The time for a node without data. */
+  static final Duration MIN_REPLY_TIMEOUT = Duration.ofMinutes(10);
+
+  /** Extends the timeout by the size of a node's replicas, since a repetition would start over. */
+  private static final long MIN_READ_BYTES_PER_SECOND = 20 << 20;
 
   /** Follows the last sign that a node can still compute its checksums. */
   static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
@@ -55,14 +57,16 @@ final class ChecksumRound {
       List<ShardInfo> shards,
       Set<Integer> nodeIds,
       @Nullable TlsDirectory tls,
-      Duration stallTimeout) {
+      Duration stallTimeout,
+      Duration minReplyTimeout) {
     Map<Integer, Map<Integer, Reply.ChecksumReply>> checksums = new ConcurrentHashMap<>();
     Map<Integer, EndpointQuery> queries = new HashMap<>();
     for (ShardInfo shard : shards) {
       for (int endpoint : shard.replicas()) {
         if (nodeIds.contains(Endpoints.getNodeId(endpoint))) {
           queries
-              .computeIfAbsent(endpoint, _ -> new EndpointQuery(endpoint, checksums))
+              .computeIfAbsent(
+                  endpoint, _ -> new EndpointQuery(endpoint, checksums, minReplyTimeout))
               .shardIds
               .add(shard.shardId());
         }
@@ -82,7 +86,7 @@ final class ChecksumRound {
                 query.scheduleProbe(
                     loop, query.sendRequests(loop, map), probeIntervalNanos, nodeIds));
       }
-      completion.completeOnTimeout(null, REPLY_TIMEOUT_MINUTES, TimeUnit.MINUTES).join();
+      completion.join();
     }
     return checksums;
   }
@@ -93,10 +97,17 @@ final class ChecksumRound {
     private final int endpoint;
     private final Map<Integer, Map<Integer, Reply.ChecksumReply>> checksums;
     private final Set<Integer> pendingShardIds = new HashSet<>();
+    private final Duration minReplyTimeout;
+    private long nodeBytes;
+    private Duration waitTime = Duration.ZERO;
     private long lastRequestId;
     private int failedProbeCount;
 
-    EndpointQuery(int endpoint, Map<Integer, Map<Integer, Reply.ChecksumReply>> checksums) {
+    EndpointQuery(
+        int endpoint,
+        Map<Integer, Map<Integer, Reply.ChecksumReply>> checksums,
+        Duration minReplyTimeout) {
+      this.minReplyTimeout = minReplyTimeout;
       this.endpoint = endpoint;
       this.checksums = checksums;
     }
@@ -126,8 +137,13 @@ final class ChecksumRound {
             if (completion.isDone()) {
               return;
             }
+            waitTime = waitTime.plusNanos(intervalNanos);
             if (++failedProbeCount >= PROBE_COUNT_PER_STALL_TIMEOUT) {
               nodeIds.remove(Endpoints.getNodeId(endpoint));
+              completion.complete(false);
+            } else if (waitTime.compareTo(
+                    minReplyTimeout.plusSeconds(nodeBytes / MIN_READ_BYTES_PER_SECOND))
+                > 0) {
               completion.complete(false);
             } else {
               connection.send(new RequestFrame(++lastRequestId, 0, 0, new Request.GetStatus()));
@@ -141,6 +157,9 @@ final class ChecksumRound {
       ReplyFrame frame = ReplyFrame.decode(reader);
       if (!(frame.reply() instanceof Reply.StatusReply reply && isStalled(reply.status()))) {
         failedProbeCount = 0;
+      }
+      if (frame.reply() instanceof Reply.StatusReply reply) {
+        nodeBytes = reply.status().replicas().stream().mapToLong(ReplicaStatus::sizeBytes).sum();
       }
       if (frame.requestId() > shardIds.size()) {
         return;

@@ -77,7 +77,12 @@ public final class ReplicaComparison {
         reachableNodeIds,
         pendingShards ->
             ChecksumRound.fetchChecksums(
-                status.map(), pendingShards, reachableNodeIds, tls, ChecksumRound.STALL_TIMEOUT),
+                status.map(),
+                pendingShards,
+                reachableNodeIds,
+                tls,
+                ChecksumRound.STALL_TIMEOUT,
+                ChecksumRound.MIN_REPLY_TIMEOUT),
         timeout);
   }
 

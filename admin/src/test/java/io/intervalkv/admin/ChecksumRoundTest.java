@@ -41,6 +41,8 @@ class ChecksumRoundTest {
   private static final int PROBE_COUNT_PER_CHECKSUM = 8;
 
   private final Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
+  private Duration minReplyTimeout = ChecksumRound.MIN_REPLY_TIMEOUT;
+  private long replicaBytes;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -54,6 +56,15 @@ class ChecksumRoundTest {
     assertThat(fetchChecksums(false, ReplicaStatus.Role.FOLLOWER))
         .isEqualTo(Map.of(1, Map.of(ENDPOINT, CHECKSUM)));
     assertThat(nodeIds).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 500L << 30})
+  void extendsTheTimeoutByTheSizeOfANode(long sizeBytes) throws BindException {
+    minReplyTimeout = STALL_TIMEOUT;
+    replicaBytes = sizeBytes;
+
+    assertThat(fetchChecksums(false, ReplicaStatus.Role.FOLLOWER)).hasSize(sizeBytes == 0 ? 0 : 1);
   }
 
   private Map<Integer, Map<Integer, Reply.ChecksumReply>> fetchChecksums(
@@ -70,11 +81,12 @@ class ChecksumRoundTest {
               new ShardInfo(0, HashRange.EMPTY, List.of(ENDPOINT)),
               List.of(new ShardInfo(1, new HashRange(0, HashRange.SPACE_SIZE), List.of(ENDPOINT))));
       nodeIds.add(1);
-      return ChecksumRound.fetchChecksums(map, map.getDataShards(), nodeIds, null, STALL_TIMEOUT);
+      return ChecksumRound.fetchChecksums(
+          map, map.getDataShards(), nodeIds, null, STALL_TIMEOUT, minReplyTimeout);
     }
   }
 
-  private static final class SlowNode implements ConnectionListener {
+  private final class SlowNode implements ConnectionListener {
     private final Connection connection;
     private final boolean isSilent;
     private final NodeStatus status = NodeStatus.createEmpty(1);
@@ -96,7 +108,7 @@ class ChecksumRoundTest {
                   7,
                   0,
                   0,
-                  /* sizeBytes= */ 0,
+                  replicaBytes,
                   List.of(),
                   null));
     }
