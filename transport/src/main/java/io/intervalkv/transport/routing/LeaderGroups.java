@@ -2,6 +2,7 @@ package io.intervalkv.transport.routing;
 
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -22,17 +23,21 @@ final class LeaderGroups {
       int sourceNodeId,
       int targetNodeId,
       long nowNanos) {
-    List<ShardRoute> group =
-        routes.stream()
-            .filter(route -> route != redirectedRoute)
-            .filter(route -> route.getShardId() != ClusterMap.METADATA_SHARD_ID)
-            .filter(route -> route.findReplicaOnNode(sourceNodeId) != null)
-            .filter(route -> route.findReplicaOnNode(targetNodeId) != null)
-            .toList();
-    if (sourceNodeId != targetNodeId
-        && group.stream()
-            .allMatch(route -> Endpoints.getNodeId(route.getLeaderEndpoint()) == sourceNodeId)) {
-      group.forEach(route -> route.presumeLeaderOnNode(targetNodeId, nowNanos));
+    if (sourceNodeId == targetNodeId) {
+      return;
     }
+    List<ShardRoute> group = new ArrayList<>();
+    for (ShardRoute route : routes) {
+      if (route != redirectedRoute
+          && route.getShardId() != ClusterMap.METADATA_SHARD_ID
+          && route.findReplicaOnNode(sourceNodeId) != null
+          && route.findReplicaOnNode(targetNodeId) != null) {
+        if (Endpoints.getNodeId(route.getLeaderEndpoint()) != sourceNodeId) {
+          return; // Otherwise each redirect of a busy group would visit all routes.
+        }
+        group.add(route);
+      }
+    }
+    group.forEach(route -> route.presumeLeaderOnNode(targetNodeId, nowNanos));
   }
 }
