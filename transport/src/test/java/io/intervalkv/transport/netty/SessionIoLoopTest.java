@@ -186,16 +186,19 @@ class SessionIoLoopTest {
   void writesALargeFrameWhileTheSharedAllocatorIsLocked() throws ReflectiveOperationException {
     List<PoolArenaMetric> arenas =
         ((PooledByteBufAllocator) Sockets.CLIENT_ALLOCATOR).metric().directArenas();
-    CompletableFuture<Thread> echo = new CompletableFuture<>();
     invokeArenaMethod(arenas, "lock");
     try {
-      loop.execute(
-          () -> {
-            pendingEchoes.add(echo);
-            connection.send(writer -> writer.writeBytes(new byte[100_000]));
-          });
+      // The first frame can reuse a buffer from before the socket had a channel.
+      for (int index = 0; index < 2; index++) {
+        CompletableFuture<Thread> echo = new CompletableFuture<>();
+        loop.execute(
+            () -> {
+              pendingEchoes.add(echo);
+              connection.send(writer -> writer.writeBytes(new byte[100_000]));
+            });
 
-      assertThat(echo).succeedsWithin(Duration.ofSeconds(60));
+        assertThat(echo).succeedsWithin(Duration.ofSeconds(60));
+      }
     } finally {
       invokeArenaMethod(arenas, "unlock");
     }
