@@ -20,3 +20,16 @@ cache, which needs the other half.
 The heap no longer shrinks: with large values, the resident size had fallen from 1,602 to 892 MiB within one run, and
 first accesses to pages are [slow on virtual machines](garbage-collector.md). Neither this nor `MALLOC_ARENA_MAX=4` was
 measured by itself. [Measurements](earlier-measurements.md#memory-and-disk-space) has the peaks.
+
+## The smallest node with much data
+
+Nodes of 1,024 MiB with two loops shared 4 saturated cores. By bytes, 55% of the data were values of 4 MiB with keys of 4,096 bytes, 33% values of 32 KiB, 9% such keys alone, and 3% small rows.
+After the load, a pin was enumerated again and again, a consumer read a feed of all namespaces, and about 1 MB/s was overwritten. Each row is one run of `59f784d2`.
+
+| Nodes | Data per node | Faults | Result | Peak resident MiB |
+|---|---|---|---|---|
+| 3, of which 2 avoid leadership; 12 shards | 5,004 MiB | One is erased and repaired at 25 MiB/s, while 6 replicas move to a disk of 12 MiB/s | Done in 6 minutes, with equal replicas | 842 |
+| 1; 12 shards | 11,470 MiB | 6 replicas move to a disk of 12 MiB/s | Done in 14 minutes | 825 |
+| As the first, with 48 shards | About 2,000 MiB | The same, and heap dumps paused the leader twice | [A node exited](bugs/pages-exhausted-heap.md) | |
+
+The disk had no space for three replicas of 10 GiB. The first two runs passed, but their full collections left up to 408 MiB of the heap's 512, which was the reason for the third.

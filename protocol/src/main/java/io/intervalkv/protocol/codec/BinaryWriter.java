@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends big-endian and variable-length fields to a growing byte array. Not thread-safe. */
 public final class BinaryWriter {
+  /** A buffer that more than doubles gets 1/32 more than it needs. */
+  private static final int MARGIN_SHIFT = 5;
+
   static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   static final VarHandle LONG_VIEW =
@@ -163,7 +166,12 @@ public final class BinaryWriter {
 
   private void ensureRemaining(int byteCount) {
     if (buffer.length - size < byteCount) {
-      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, byteCount)));
+      // Without the margin, the few bytes that follow a large value would double its buffer.
+      int requiredBytes = Math.addExact(size, byteCount);
+      int marginBytes = requiredBytes >> MARGIN_SHIFT;
+      buffer =
+          Arrays.copyOf(
+              buffer, Math.max(buffer.length * 2, Math.addExact(requiredBytes, marginBytes)));
     }
   }
 }

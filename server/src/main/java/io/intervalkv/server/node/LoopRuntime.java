@@ -137,7 +137,7 @@ final class LoopRuntime
     peerMonitor.setVoteBudgetBytes(tuning.requestLimits().maxUnansweredBytes());
     this.repairPacer =
         new RepairPacer(tuning.repair(), tuning.membership().snapshotBytesPerSecond());
-    this.repairMemory = new RepairMemory(tuning.repair());
+    this.repairMemory = new RepairMemory(tuning.repair(), tuning.requestLimits().getMaxPageCount());
     this.hostedReplicas =
         new HostedReplicas(
             this, tuning, cluster.founding().map(), storage, resources.admissionHistories());

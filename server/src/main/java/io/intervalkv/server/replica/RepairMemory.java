@@ -15,11 +15,16 @@ public final class RepairMemory {
   private static final int MAX_READ_COUNT = 8;
 
   private final RepairSettings settings;
+  private final int maxReadCount;
   private final Map<Integer, Long> reservedBytesByShardId = new HashMap<>();
   private long reservedBytes;
   private int readCount;
 
-  public RepairMemory(RepairSettings settings) {
+  /**
+   * @param maxPageCount how many results with a whole value each fit into the loop's memory
+   */
+  public RepairMemory(RepairSettings settings, int maxPageCount) {
+    maxReadCount = Math.min(MAX_READ_COUNT, maxPageCount);
     this.settings = settings;
   }
 
@@ -51,7 +56,7 @@ public final class RepairMemory {
 
   /** Returns whether a source may read a chunk, and must then call {@link #finishRead}. */
   boolean tryStartRead() {
-    if (readCount == MAX_READ_COUNT) {
+    if (readCount == maxReadCount) {
       return false;
     }
     readCount++;

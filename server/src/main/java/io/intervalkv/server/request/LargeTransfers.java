@@ -17,9 +17,6 @@ import java.util.function.Predicate;
 
 /** The queues in which the requests of one loop wait before they move large values. */
 final class LargeTransfers {
-  /** The size of a page is not known before it is read, so pages are counted. */
-  private static final int MAX_PAGE_COUNT = 16;
-
   // Small prepares that are slow for another reason cannot stop the large transfers.
   private static final double MIN_PREPARE_BYTES_PER_SECOND = 8e6;
   private static final double MIN_READ_BYTES_PER_SECOND = 32e6;
@@ -78,7 +75,7 @@ final class LargeTransfers {
     reads =
         new TransferQueue(
             loop, readRateLimit, limits.largeWindowBytes(), maxBytes, replyCheck, refusal);
-    pages = new TransferQueue(loop, null, MAX_PAGE_COUNT, maxBytes, replyCheck, refusal);
+    pages = new TransferQueue(loop, null, limits.getMaxPageCount(), maxBytes, replyCheck, refusal);
   }
 
   /** Runs {@code action} once the large prepare is in the window, usually by its reservation. */

@@ -9,6 +9,14 @@ import java.util.function.Consumer;
 final class FrameQueue {
   private static final int MAX_TRACE_COUNT = 1024;
 
+  /**
+   * G1 gives an array from this size on whole regions of 4 MiB, which can double its memory. That
+   * would also stay in use until its last byte is sent, while the budgets count only unsent bytes.
+   */
+  private static final int MIN_SPLIT_BYTES = 2 << 20;
+
+  private static final int PART_BYTES = 512 << 10;
+
   /** The body of a {@link TraceChunk}, and the offset in the queued bytes at which it was added. */
   private record QueuedTrace(long offset, byte[] body) {}
 
@@ -29,6 +37,7 @@ final class FrameQueue {
     buffers.add(buffer);
     headOffset = offset;
     sizeBytes = (long) buffer.getSize() - offset;
+    splitTailIfLarge();
   }
 
   /** Writes {@code frame} with its header, and returns the size of both. */
@@ -60,6 +69,27 @@ final class FrameQueue {
       }
       throw error;
     }
+    splitTailIfLarge();
+  }
+
+  private void splitTailIfLarge() {
+    BinaryWriter tail = buffers.getLast();
+    if (tail.getSize() < MIN_SPLIT_BYTES) {
+      return;
+    }
+    buffers.removeLast();
+    int offset = 0;
+    if (buffers.isEmpty()) {
+      offset = headOffset;
+      headOffset = 0;
+    }
+    for (; offset < tail.getSize(); offset += PART_BYTES) {
+      int length = Math.min(PART_BYTES, tail.getSize() - offset);
+      BinaryWriter part = new BinaryWriter(length);
+      part.writeRawBytes(tail.getBuffer(), offset, length);
+      buffers.addLast(part);
+    }
+    pool.releaseWriter(tail);
   }
 
   /** Keeps a trace with its frame, so that it includes the wait in this queue. */
