@@ -172,6 +172,30 @@ class ClockErrorTest extends ScriptedClusterFixture {
         .isInstanceOf(CommitResult.Committed.class);
   }
 
+  /** The cluster time then continues near the last version, and so omits most of the outage. */
+  @Test
+  void withholdsAFutureVersionAfterABriefRestartOfAllNodes() {
+    cluster.getNodes().forEach(node -> node.getMachine().setClockOffsetMicros(-5_000_000));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+    Database otherSession =
+        cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    commitPut(database.beginTransaction(), key);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(300));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    long restartVersion = commitVersion(otherSession, key);
+    createFutureToken(restartVersion + 100_000);
+
+    long futureVersion = commitVersion(database, findKey(3).withSort(VALUE));
+
+    assertThat(futureVersion).isGreaterThan(restartVersion + 100_000);
+    assertThat(commitVersion(otherSession, key)).isGreaterThan(futureVersion);
+  }
+
+  private long commitVersion(Database session, Key writtenKey) {
+    return ((CommitResult.Committed) commitPut(session.beginTransaction(), writtenKey)).version();
+  }
+
   private static SimulatedCluster drainNodeWithWrongClock() {
     SimulatedCluster fourNodes =
         SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT.withSize(4, 3));

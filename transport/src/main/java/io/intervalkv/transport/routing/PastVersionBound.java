@@ -36,6 +36,14 @@ public final class PastVersionBound {
     this.loop = loop;
   }
 
+  /**
+   * Lets the next report replace the bound if it is lower. A restart of all nodes can omit their
+   * outage from the cluster time, and each later report arrives on a new connection.
+   */
+  void expireBound() {
+    expiryNanos = boundNanos - 1;
+  }
+
   void addReport(long serverMicros, long unconfirmedMicros, long nowNanos) {
     if (serverMicros <= 0) {
       return;

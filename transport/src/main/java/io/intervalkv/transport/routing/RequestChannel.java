@@ -31,6 +31,9 @@ final class RequestChannel {
 
     void handleClose(RequestChannel channel);
 
+    /** Precedes the first reply of each connection that carries the cluster time. */
+    default void handleFirstTimeReport() {}
+
     /** Handles the trace of a reply that follows. */
     default void handleTrace(Trace trace) {}
   }
@@ -280,6 +283,7 @@ final class RequestChannel {
     private final int initialCloseCount = closeCount;
     private final long openNanos = loop.getMonotonicNanos();
     private boolean hasReply;
+    private boolean hasTimeReport;
 
     private boolean isRetired() {
       return initialCloseCount != closeCount;
@@ -292,6 +296,10 @@ final class RequestChannel {
       if (!hasReply) {
         hasReply = true;
         firstReplyDelayNanos = loop.getMonotonicNanos() - openNanos;
+      }
+      if (!hasTimeReport && reply.serverMicros() > 0) {
+        hasTimeReport = true;
+        listener.handleFirstTimeReport();
       }
       if (!isRetired()) {
         hasAnsweredConnection = true;

@@ -639,6 +639,11 @@ public final class ShardRouter implements ShardRequester {
     }
 
     @Override
+    public void handleFirstTimeReport() {
+      pastVersionBound.expireBound();
+    }
+
+    @Override
     public void handleTrace(Trace trace) {
       PendingRequest request = requests.findRequest(trace.getRequestId());
       if (request != null) {
