@@ -61,10 +61,21 @@ An attempt is *at risk* if it overlaps a vote or read without an upper bound, or
 In both runs of the second row, the saturated machine caused failovers of the reference at the start of the first partition, with 5 and 21 ms to narrow. The runs completed 12,941 and 11,656 attempts before, and 11,551 and 11,818 after.
 All processes shared one raw clock, so only the simulator tests drift.
 
+## Do the checks notice?
+
+`ClusterTimeChecker` compares all nodes' bounds every 5 ms. 500 seeds from 92,000,000 passed. In them, 45% of the polls with an unsynchronized leader were in holdover and so no longer exempt; seeds with wrong raw clocks are included.
+
+| Disabled | Failing scripted cases, of 4 | Failing seeds with outages of the reference, of 40 |
+|---|---|---|
+| Holdover | 4 | Not run |
+| The gain of 4 ms per lease | 1 | 0 |
+| Adoption of a peer's bound | 1 | Not run |
+| The inherited uncertainty of a reference in holdover | Not run | 10 |
+
 ## Other leads
 
 | Lead | Result |
 |---|---|
-| `ClockErrorTest.followsNoJumpOfBothClocksOfOneNode` ran 262 ms ahead with another seed | 19 of 60 seeds led by 244 to 274 ms, before and after this change. The test's jump can hit the first reference before any other node has a sample. No bound is left then, so the time restarts 250 ms above a survey, as designed |
+| `ClockErrorTest.followsNoJumpOfBothClocksOfOneNode` ran 262 ms ahead with another seed | 19 of 60 seeds led by 244 to 274 ms, before and after this change. The test's jump can hit the first reference before any other node has a sample. No bound is left then, so the time restarts 250 ms above a survey, as designed. With the jump 1 s later, 0 of 60 led |
 | A restarted group lags if the cluster time leads the wall clocks | Not built. A stored lead changes the format of each shard. After a correction of very late wall clocks during the outage, it would move the time ahead by years, for good. The reference therefore limits its lead to a minute, and so the lag would remain after any longer outage |
 | `SnapshotFreshness.FIRST_READ` trusts the cluster time | It gains the same cases as commits. Only a message from each other shard could replace the time, and that is the default snapshot |

@@ -7,6 +7,6 @@ A restarted node ignored the bounds of peers without a lease, so a restarted ref
 
 **Fix.** [Holdover](../holdover.md): the bound stays in use, nodes pass it on, and a reference continues from it. The same runs then had no violation. [Three cases](../../docs/guarantees.md#real-time-order) remain.
 
-**Test.** `ClusterTimeTest.keepsOrderBetweenSeparatedGroupsWithoutTheMetadataShard`, `continuesTheTimeOfOtherNodesAfterARestartOfTheMetadataShard` and `keepsOrderWithAGroupThatIsCutOffWhileTheReferenceFailsOver`; `ClusterTimeChecker` in each seed.
+**Test.** `ClusterTimeTest.keepsOrderBetweenSeparatedGroupsWithoutTheMetadataShard`, `continuesTheTimeOfOtherNodesAfterARestartOfTheMetadataShard` and `keepsOrderWithAGroupThatIsCutOffWhileTheReferenceFailsOver`; `ClusterTimeChecker` in the random seeds.
 
 **Cost.** Results of a node without a lease wait 2 ms for each second since its last sample, up to 60 ms. After an outage of the metadata shard, that wait lasts for 4 to 5 s more.
