@@ -130,3 +130,16 @@ On one machine, with 3.3 GB in a directory, the backup took 12 and 22 s, and the
 
 - The other machines of a restore read only the first shard's record, and could report its completion before all shards were unlocked. They now copy that record to all shards first.
 - A replaced database was deleted on an almost full disk if the loop had ever received a chunk. Each incomplete replica must now have a responsive source.
+
+## The earlier gaps, on one machine
+
+A review of `678d0f45` had six scripts for large data. Each ran once on a busy machine: the first five on `59f784d2`, and the last on `9a73d19a` with 5 reserved cores.
+
+| Case | Result |
+|---|---|
+| The receiver of a copy pauses for 7 s | 500 MB sent for a shard of 492 MB |
+| A replica misses 393 MB of updates | 403 MB sent |
+| A load is interrupted, and a document deleted | It resumes, and the verification exits with 6 |
+| Small rows beside updates of 1 MiB | Compactions wrote 3.5 times the flushes; the limit is 4 |
+| An idempotency key on each transaction at the peak | **Missed:** 93 bytes per commit, or 1.2 TB per replica and day, against an aim of 0.5 TB. That is 38 bytes, of which [such a commit without a key](idempotency-rows.md#measurements) takes 27 |
+| A node is replaced beside reservations and updates | No failure, and no slow second after the first snapshot. In the 11 s before it, 11 elections occurred and the commit p99 reached 0.9 s; the new node probably started on the same cores then, but that was not traced |
