@@ -141,5 +141,5 @@ A review of `678d0f45` had six scripts for large data. Each ran once on a busy m
 | A replica misses 393 MB of updates | 403 MB sent |
 | A load is interrupted, and a document deleted | It resumes, and the verification exits with 6 |
 | Small rows beside updates of 1 MiB | Compactions wrote 3.5 times the flushes; the limit is 4 |
-| An idempotency key on each transaction at the peak | **Missed:** 93 bytes per commit, or 1.2 TB per replica and day, against an aim of 0.5 TB. That is 38 bytes, of which [such a commit without a key](idempotency-rows.md#measurements) takes 27 |
+| An idempotency key on each transaction at the peak | **Missed:** 93 bytes per commit, or 1.2 TB per replica and day, against an aim of 0.5 TB. The aim allows 38 bytes, of which [such a commit without a key](idempotency-rows.md#measurements) takes 27 |
 | A node is replaced beside reservations and updates | No failure, and no slow second after the first snapshot. In the 11 s before it, 11 elections occurred and the commit p99 reached 0.9 s; the new node probably started on the same cores then, but that was not traced |
