@@ -229,16 +229,20 @@ final class ServerOptions {
                 .withMembership(createMembershipSettings())
                 .withShard(createShardSettings())
                 .withSlowThreshold(monitoringOptions.getSlowThreshold()));
-    long heapBytes = Runtime.getRuntime().maxMemory();
     return config
         .withMemoryLimit(
-            memoryMebibytes == null
-                ? MemoryLimit.createForHeap(heapBytes)
-                : new MemoryLimit(memoryMebibytes.longValue() << 20, heapBytes),
+            createMemoryLimit(),
             loopCount == NodeConfig.AUTOMATIC_LOOP_COUNT
                 ? LoopCounts.computeProcessLoopCount()
                 : loopCount)
         .withAvoidsLeadership(avoidsLeadership)
         .withClusterId(clusterId == null ? 0 : ConnectString.parseClusterId(clusterId));
+  }
+
+  MemoryLimit createMemoryLimit() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return memoryMebibytes == null
+        ? MemoryLimit.createForHeap(heapBytes)
+        : new MemoryLimit(memoryMebibytes.longValue() << 20, heapBytes);
   }
 }
