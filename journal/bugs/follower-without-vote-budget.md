@@ -19,6 +19,8 @@ Votes counted only for their present leader, so a loop that had lost a shard cou
 **Fix.** In each tick, a loop sums the undecided votes of all its replicas. Above the follower's budget, it gives no budget to any leader, its own included. It then stays at 105 votes.
 Keeping the charge of an ended term was rejected: a restart would forget it, and a removed replica would keep it.
 
-**Test.** `FollowerVoteBudgetTest.boundsTheVotesWhileLeadershipsMove`.
+An independent tester read that a commit with a TTL subtracted more than its vote had added, which would have disabled this bound. That is fixed too.
+
+**Tests.** `FollowerVoteBudgetTest.boundsTheVotesWhileLeadershipsMove` and `ShardExpiryTest.releasesExactlyTheBytesOfAnExpiringVote`.
 
 **Cost.** One addition per applied vote and decision.

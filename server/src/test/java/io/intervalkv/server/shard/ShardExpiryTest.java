@@ -39,6 +39,15 @@ class ShardExpiryTest {
     assertThat(shard.countFeedRows()).isZero();
   }
 
+  @Test
+  void releasesExactlyTheBytesOfAnExpiringVote() {
+    shard.commitWrite(shard.createKey(), VALUE);
+    shard.advanceMillis(100);
+
+    assertThat(shard.getStateMachine().getUndecidedCount()).isZero();
+    assertThat(shard.getStateMachine().getUndecidedBytes()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, -1, Long.MAX_VALUE})
   void refusesAnInvalidTtl(long ttlMicros) {
