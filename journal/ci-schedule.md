@@ -59,12 +59,12 @@ A simulation is deterministic, but any new message or random draw changes what e
 | `LeakTest`, a session closed during a commit | 5 of 31 | [A bug](bugs/limiter-timer-outlives-session.md) |
 | `FailoverTest`, stalls of the network | 5 of 50 seeds | [A bug](bugs/network-stall-timeout-omits-ping-interval.md); 2 of 50 still fail |
 | The expected failure of `DiskIdentityTest` | 0 of 20 | Unchanged |
-| `SlowLeaderTest`, `HealthReportTest` | 0 of 2 | Unchanged. They no longer have an expected failure |
+| `SlowLeaderTest`, `HealthReportTest` | 0 and 1 of 12 | [A bug](bugs/idle-slow-disks-moved-leaders.md) |
 | `DamagedReplicaTest.nextScrubPassCoversARewrittenDatabase` | 1 of 25 | Unchanged: the first pass ended before the test's second fault |
 
 Most other classes ran with two offsets. These cases failed, and were neither traced nor changed:
 
-- `GatheredLeadersTest`: a failover of 68 ms after a kill, against 60, and of 307 ms with a slow link, against 300.
+- `GatheredLeadersTest`: a failover of 68 ms after a kill, against 60. That from a slow link was [fixed](bugs/slow-link-failover.md) later.
 - `LargeValueFloodTest.repeatsReservationsRarelyAfterALongWait`: 71 commits, against more than 80.
 - `LeadershipPolicyTest.movesLeadersOfImpairedNodesTogether` with CPU steal: 2.88 s, against 0.05.
 - `ClusterTimeTest.keepsOrderAfterOneRawClockHasJumpedForward`: an empty `Optional`.

@@ -243,6 +243,22 @@ class FailoverTest {
     assertThat(run.getElectionCount()).isEqualTo(electionCount);
   }
 
+  /** The mean delay of an idle disk falls between its syncs, but a transfer would take seconds. */
+  @Test
+  void keepsIdleLeadersIfAllDisksAreSlow() {
+    SimulatedCluster cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+    SimulatedNode preferredLeader = cluster.findLeader(1).orElseThrow();
+    preferredLeader.kill();
+    cluster.waitUntil("a new leader", () -> cluster.findLeader(1).isPresent());
+    cluster.getNodes().forEach(node -> injectFault(cluster, node, Fault.SLOW_DISK));
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(30));
+
+    preferredLeader.start();
+    cluster.getScheduler().advanceTime(Duration.ofMinutes(3));
+
+    assertThat(cluster.findLeader(1).orElseThrow()).isNotEqualTo(preferredLeader);
+  }
+
   @Test
   void stopsElectingIfAllNodesStall() {
     FailoverRun run = new FailoverRun(1, LATENCY, WARM_UP);

@@ -132,6 +132,11 @@ public final class LoopHealth {
     return (long) meanStorageNanos;
   }
 
+  /** Like {@link #getMeanStorageNanos}, but does not fall between the syncs of an idle loop. */
+  public long getExpectedStorageNanos() {
+    return Math.max(getMeanStorageNanos(), expectedStorageNanos);
+  }
+
   public long getMeanLatenessNanos() {
     return (long) meanLatenessNanos;
   }

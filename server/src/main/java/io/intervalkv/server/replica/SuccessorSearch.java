@@ -95,7 +95,7 @@ final class SuccessorSearch {
     boolean isTransferExpensive =
         shard.move() != null
             || (LeaderSelection.isFollowingHealth(environment.getClusterMap(), shard)
-                && loopHealth.getMeanStorageNanos() > maxStorageDelayNanos);
+                && loopHealth.getExpectedStorageNanos() > maxStorageDelayNanos);
     List<LeaderCandidate> candidates = new ArrayList<>();
     candidates.add(describeLeader(situation, followers));
     for (int index = 0; index < followers.size(); index++) {
