@@ -6,4 +6,7 @@
 
 **Fix.** The timeout includes one ping interval, and still is at most 90 ms. The test is unchanged. Of 50 seeds, 2 have an election instead of 5: its stalls remain within a few milliseconds of the timeouts.
 
-**Cost.** For minutes after a stall of 23 to 45 ms, a failover is up to 10 ms slower.
+**Second fix.** Seed 2 failed again later: its stall was measured as 33 ms, which gave a timeout of 76 ms. A stall is measured from the first ping that it delays, so one interval is now added before the doubling too.
+The second stall then caused no election in 39 of 39 seeds. In one more, the first stall already did.
+
+**Cost.** For minutes after a measured stall of 18 to 45 ms, a failover is up to 25 ms slower.
