@@ -54,7 +54,7 @@ The first remedy checked the plan less than 0.5 s before each deletion, which co
 If every write could be duplicated, no protocol that leaves an empty location would be safe: the duplicates rebuild the state from before the abandonment, and a paused process completes it.
 Hence the single request, with the SDK's retries disabled for it. An HTTP proxy that repeats that request by itself is outside this argument.
 
-`BackupRaceTest` also delivers copies of all other requests at random steps of up to three backups and two abandonments.
+`BackupRaceTest` also delivers copies of all other requests at random steps of up to three backups and two abandonments. It passed 1,000 seeds, and without the prefix it fails with the second.
 
 Until the finalization, backups keep format 2, because a rollback to 0.3.0 must be able to restore them. They keep the check of 0.5 s, and the first two rows of the table. No naming is both unique and readable by that release.
 

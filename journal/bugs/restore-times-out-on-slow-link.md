@@ -19,7 +19,7 @@ Each step of a connection has its own 3 s, which limits the round trip.
 | Doubling a probe's timeout | It would delay the end of a real outage, and not help the first snapshot |
 | Measuring from the answered copy of a request | After the replacement of a silent connection, the reply to the first copy looked immediate |
 
-**Test.** `DistantClientTest`, of whose 36 cases 10 fail without the fix, and `ProxyTlsTest.connectsOverALinkWithALongRoundTrip`.
+**Test.** `DistantClientTest`, of whose 36 cases 10 fail without the fix, and `ProxyTlsTest.connectsOverALinkWithALongRoundTrip`. The script passes again.
 
 **Cost.** None while any reply takes under 60 ms. If all replies of the last second took over 200 ms, an outage is detected later than after 1 s.
 Calls can still fail during the first few round trips after a link slows down, which look like an outage. A first attempt can also abort if one prepare needs a redirect, and so arrives seconds after the others.

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.client.SnapshotToken;
+import io.intervalkv.client.status.PinDetails;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.FormatState;
@@ -382,7 +385,11 @@ class BackupRaceTest extends ClusterFixture {
               var _ = view.findSize(Manifest.OBJECT_NAME);
             }
             if (isBackup) {
-              return Backup.createBackup(database, view, TIMEOUT, SERIAL);
+              try {
+                return Backup.createBackup(database, view, TIMEOUT, SERIAL);
+              } catch (DatabaseException exception) {
+                throw new TransferException("an abandonment has released the new pin", exception);
+              }
             }
             Backup.abandonBackup(() -> sharedSession, view, _ -> {});
             return true;
@@ -403,6 +410,11 @@ class BackupRaceTest extends ClusterFixture {
     List<Future<?>> runs = new ArrayList<>();
     boolean hadManifest = runProcesses(random, steps, processes, store, runs);
     requests.deliverAllRequests(random);
+    // A crashed backup keeps a pin that it has requested after the abandonment, until that expires.
+    long clusterId = database.getClusterMap().getClusterId();
+    for (PinDetails pin : database.getAdministration().getClusterStatus().pins()) {
+      database.openSnapshot(new SnapshotToken(clusterId, pin.pinId(), 1)).release();
+    }
     return checkFinalState(
         store,
         hadManifest || runs.subList(0, backupCount).stream().anyMatch(BackupRaceTest::isSuccess),
