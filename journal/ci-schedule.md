@@ -65,7 +65,7 @@ A simulation is deterministic, but any new message or random draw changes what e
 Most other classes ran with two offsets. These cases failed, and were neither traced nor changed:
 
 - `GatheredLeadersTest`: a failover of 68 ms after a kill, against 60. That from a slow link was [fixed](bugs/slow-link-failover.md) later.
-- `LargeValueFloodTest.repeatsReservationsRarelyAfterALongWait`: 71 commits, against more than 80.
+- `LargeValueFloodTest.repeatsReservationsRarelyAfterALongWait`: 71 commits, against more than 80. That was [a bug](bugs/large-values-deposed-leaders.md).
 - `LeadershipPolicyTest.movesLeadersOfImpairedNodesTogether` with CPU steal: 2.88 s, against 0.05.
 - `ClusterTimeTest.keepsOrderAfterOneRawClockHasJumpedForward`: an empty `Optional`.
 - `ClockErrorTest.followsNoJumpOfBothClocksOfOneNode`: a version 262 ms ahead. On a later build, that recurred with one of five offsets. It is [a designed step](holdover.md#other-leads).

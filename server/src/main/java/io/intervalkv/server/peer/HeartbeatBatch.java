@@ -87,7 +87,9 @@ final class HeartbeatBatch {
       sendPing(replication);
     }
     hasSentData = true;
-    backlogBytes += countBulkBytes(frame);
+    long sizeBytes = countBulkBytes(frame);
+    backlogBytes += sizeBytes;
+    probe.recordFrame(sizeBytes);
     replication.sendFrame(frame);
   }
 

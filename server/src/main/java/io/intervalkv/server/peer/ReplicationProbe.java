@@ -9,6 +9,12 @@ final class ReplicationProbe {
   /** Large entries may take their time at 5 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 200;
 
+  /** Frames from this size carry large values, whose queue would follow the leadership. */
+  private static final long MIN_LARGE_FRAME_BYTES = 128 << 10;
+
+  /** A link that delivers them at 2 MB/s is saturated, and not throttled. */
+  private static final long LARGE_FRAME_NANOS_PER_BYTE = 500;
+
   private final long maxDelayNanos;
 
   /** The send time of the ping in flight, or 0. */
@@ -18,6 +24,14 @@ final class ReplicationProbe {
   private long delayNanos;
 
   private long lastDelayNanos;
+
+  /** The size of the large frames that follow the latest timed ping. */
+  private long largeFrameBytes;
+
+  /** Like {@link #delayNanos}, but without the time for all large frames ahead of the ping. */
+  private long excessNanos;
+
+  private long lastExcessNanos;
 
   ReplicationProbe(FailureDetectionSettings settings) {
     maxDelayNanos = settings.thresholds().maxReplicationDelay().toNanos();
@@ -34,7 +48,13 @@ final class ReplicationProbe {
     if (!isInFlight()) {
       sentNanos = pingSentNanos;
       delayNanos = -backlogBytes * TRANSFER_NANOS_PER_BYTE;
+      excessNanos = Math.min(delayNanos, -largeFrameBytes * LARGE_FRAME_NANOS_PER_BYTE);
+      largeFrameBytes = 0;
     }
+  }
+
+  void recordFrame(long sizeBytes) {
+    largeFrameBytes += sizeBytes >= MIN_LARGE_FRAME_BYTES ? sizeBytes : 0;
   }
 
   /**
@@ -48,9 +68,11 @@ final class ReplicationProbe {
       return;
     }
     delayNanos += elapsedNanos;
+    excessNanos += elapsedNanos;
     if (echoNanos >= sentNanos) {
       sentNanos = 0;
       lastDelayNanos = delayNanos;
+      lastExcessNanos = excessNanos;
     }
   }
 
@@ -60,6 +82,6 @@ final class ReplicationProbe {
   }
 
   boolean isThrottled(long roundTripNanos) {
-    return Math.max(delayNanos, lastDelayNanos) > maxDelayNanos + 2 * roundTripNanos;
+    return Math.max(excessNanos, lastExcessNanos) > maxDelayNanos + 2 * roundTripNanos;
   }
 }
