@@ -61,9 +61,14 @@ An attempt is *at risk* if it overlaps a vote or read without an upper bound, or
 In both runs of the second row, the saturated machine caused failovers of the reference at the start of the first partition, with 5 and 21 ms to narrow. The runs completed 12,941 and 11,656 attempts before, and 11,551 and 11,818 after.
 All processes shared one raw clock, so only the simulator tests drift.
 
+An independent tester then cut off a group whose hot key got 45 updates a second. It committed 25 falling to 12 a second, with 375 refused calls, and all 45 before the change.
+Each holder's read waits for the previous write's version, so **one key commits at most once per width**; that is the price of the order. The wait also outlasted the intents, so holders lost their turns and aborted.
+Without holdover the same script gets versions out of order, which is worse.
+
 ## Do the checks notice?
 
 `ClusterTimeChecker` compares all nodes' bounds every 5 ms. 500 seeds from 92,000,000 passed. In them, 45% of the polls with an unsynchronized leader were in holdover and so no longer exempt; seeds with wrong raw clocks are included.
+One of 150 further seeds showed [an older gap](bugs/epoch-below-risen-lower-bound.md) of 0.4 ms.
 
 | Disabled | Failing scripted cases, of 4 | Failing seeds with outages of the reference, of 40 |
 |---|---|---|

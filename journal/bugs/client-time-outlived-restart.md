@@ -10,4 +10,4 @@ Continuing with the logged lead would have depended on the wall clocks. Acceptin
 
 **Test.** `ClockErrorTest.withholdsAFutureVersionAfterABriefRestartOfAllNodes`. It was not shown on real processes, which would have to serve again within 1 s.
 
-**Cost.** One branch per reply.
+**Cost.** One branch per reply. `SnapshotFreshnessTest.failsInsteadOfOmittingACommitWithASilentShard` needs a commit that is acknowledged 2 s ahead of one group, so its writer now connects to that group first. Its assertions are unchanged.

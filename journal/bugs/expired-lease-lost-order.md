@@ -9,4 +9,4 @@ A restarted node ignored the bounds of peers without a lease, so a restarted ref
 
 **Test.** `ClusterTimeTest.keepsOrderBetweenSeparatedGroupsWithoutTheMetadataShard`, `continuesTheTimeOfOtherNodesAfterARestartOfTheMetadataShard` and `keepsOrderWithAGroupThatIsCutOffWhileTheReferenceFailsOver`; `ClusterTimeChecker` in the random seeds.
 
-**Cost.** Results of a node without a lease wait 2 ms for each second since its last sample, up to 60 ms. After an outage of the metadata shard, that wait lasts for 4 to 5 s more.
+**Cost.** Results of a node without a lease wait 2 ms for each second since its last sample, up to 60 ms, which [limits a hot key](../holdover.md#results). After an outage of the metadata shard, that wait lasts for 4 to 5 s more.

@@ -154,6 +154,8 @@ class SnapshotFreshnessTest {
   @ValueSource(booleans = {false, true})
   void failsInsteadOfOmittingACommitWithASilentShard(boolean isScan) {
     Key key = nearKey.withSort(SORT);
+    // A first report of the near leader would delay the commit's result until after its recovery.
+    cluster.waitForResult(writer.beginTransaction().getAsync(nearKey));
     advanceFarClocks();
     // The far group alone must have the high version, which this read promises.
     Database farSession = connectSession(cluster.startClient());

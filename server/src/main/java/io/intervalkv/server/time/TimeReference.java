@@ -253,6 +253,10 @@ public final class TimeReference {
       return null;
     }
     long clusterMicros = Math.max(own.earliestMicros(), latestMicros);
+    if (boundMicros == 0 && own.isCurrent()) {
+      // The lower bound may have risen since the survey, and is then higher on its source node.
+      clusterMicros = Math.max(clusterMicros, own.earliestMicros() + VersionSurvey.MARGIN_MICROS);
+    }
     if (isStepPending || boundMicros == 0) {
       clusterMicros = Math.max(clusterMicros, wallMicros);
     }

@@ -110,6 +110,23 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
     assertThat(clock.getEarliestMicros()).isLessThanOrEqualTo(ORIGIN_MICROS + rawMicros);
   }
 
+  /** The sample is older than its sender's lower bound by the delay of the message. */
+  @Test
+  void startsAboveAPeerWhoseLowerBoundHasRisenSinceTheSurvey() {
+    loop.setWallClockMicros(ORIGIN_MICROS);
+    TimeReference reference = startReference();
+    advanceMillis(20);
+    long peerOffsetMicros = SHARD_VERSION + 20_000_000;
+    long delayMicros = 10_000;
+    clock.addSample(
+        new TimeSample(peerOffsetMicros + rawMicros - delayMicros, 0, 0, 0, 0, true), rawMicros);
+
+    advanceMillis(100);
+    reference.handleCommit();
+
+    assertThat(clock.getLatestMicros()).isGreaterThan(peerOffsetMicros + rawMicros);
+  }
+
   /** Release 0.2.0 has logged no grant, and a shard's commits may be ahead of the wall clocks. */
   @Test
   void startsTheFirstEpochOfAnOldClusterAboveItsShards() {
