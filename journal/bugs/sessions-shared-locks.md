@@ -23,4 +23,4 @@ The JDK has short locks in class loading and at the start of a virtual thread.
 **Tests.** `SessionIoLoopTest.writesALargeFrameWhileTheSharedAllocatorIsLocked`, `BlockingApiTest.commitsWhileAnotherThreadHoldsTheMonitorOfItsHandle`,
 `KnownFencesTest.addsAFenceWhileAnotherThreadHoldsTheMonitor` and `SlowLogTest.leavesTheLoggerOfADeferredLogToItsExecutor`. No test forces a queue at the selector's monitor.
 
-**Cost.** The JDK copies each write of a session once more, into a direct buffer that the writing thread keeps. Its CPU time was not measured. A process that exits at once can lose its last lines of the slow-transaction log.
+**Cost.** Each write of a session is copied once more, [into a direct buffer](caller-threads-kept-direct-buffers.md). A process that exits at once can lose its last lines of the slow-transaction log.

@@ -17,9 +17,11 @@ import io.intervalkv.transport.netty.NettyServer;
 import io.intervalkv.transport.tls.Certificates;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,16 +31,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the transport on loopback sockets, with certificates from this module. */
 class TlsConnectionTest {
@@ -76,6 +84,61 @@ class TlsConnectionTest {
     assertThat(exchangeFrame(client, address, text).equals(text)).isTrue();
     assertThat(exchangeFrame(node, address, "a")).isEqualTo("a");
     assertThat(acceptedRoles).containsExactly(AccessRole.CLIENT, AccessRole.NODE);
+  }
+
+  /** The background thread can take over a call, so the test repeats it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void leavesNoDirectBufferOnTheCallerOfASession(boolean usesTls) throws Exception {
+    NodeAddress address = startServer(usesTls ? node : null);
+    NettyEventLoop loop =
+        NettyEventLoop.startSessionLoop("session", usesTls ? client : null, fatalErrors::add);
+    resources.push(loop);
+    AtomicReference<CompletableFuture<Thread>> pendingEcho = new AtomicReference<>();
+    Recorder recorder =
+        new Recorder() {
+          @Override
+          public void handleFrame(BinaryReader frame) {
+            super.handleFrame(frame);
+            pendingEcho.get().complete(Thread.currentThread());
+          }
+        };
+    Connection connection =
+        CompletableFuture.supplyAsync(
+                () -> loop.connect(address, createHandshake(1), recorder), loop::execute)
+            .join();
+    String text = "0123456789".repeat(300_000);
+
+    for (int ownReadCount = 0; ownReadCount < 3; ) {
+      CompletableFuture<Thread> echo = new CompletableFuture<>();
+      pendingEcho.set(echo);
+      loop.getSessionLoop()
+          .runUntilComplete(
+              () -> {
+                loop.execute(() -> connection.send(writer -> writer.writeString(text)));
+                return echo;
+              })
+          .join();
+      assertThat(recorder.events.remove().equals(text)).isTrue();
+      ownReadCount += echo.join().equals(Thread.currentThread()) ? 1 : 0;
+    }
+
+    // Only the handshake frame passes through the JDK's cache.
+    assertThat(getCachedDirectBytes()).isLessThan(1024);
+  }
+
+  /** Returns the size of this thread's temporary buffers, which no MXBean of Java 25 counts. */
+  private static int getCachedDirectBytes() throws ReflectiveOperationException {
+    Field cacheField = Class.forName("sun.nio.ch.Util").getDeclaredField("bufferCache");
+    cacheField.setAccessible(true);
+    Object cache = ((ThreadLocal<?>) cacheField.get(null)).get();
+    Field buffersField = cache.getClass().getDeclaredField("buffers");
+    buffersField.setAccessible(true);
+    return Arrays.stream((ByteBuffer[]) buffersField.get(cache))
+        .filter(Objects::nonNull)
+        .mapToInt(ByteBuffer::capacity)
+        .sum();
   }
 
   @Test

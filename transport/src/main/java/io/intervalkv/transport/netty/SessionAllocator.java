@@ -3,6 +3,9 @@ package io.intervalkv.transport.netty;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledHeapByteBuf;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.ScatteringByteChannel;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ final class SessionAllocator extends AbstractByteBufAllocator {
   private static final int MIN_SPARE_BYTES = 16 << 10;
   private static final int MAX_SPARE_BYTES = 32 << 10;
 
+  final StagingBuffer stagingBuffer = new StagingBuffer();
   private final AtomicReference<byte @Nullable []> spareArray = new AtomicReference<>();
 
   @Override
@@ -35,10 +39,20 @@ final class SessionAllocator extends AbstractByteBufAllocator {
           spareArray.set(array);
         }
       }
+
+      @Override
+      public int setBytes(int index, ScatteringByteChannel channel, int length) throws IOException {
+        try {
+          return stagingBuffer.readBytes(channel, array(), index, length);
+        } catch (ClosedChannelException exception) {
+          // As in the superclass.
+          return -1;
+        }
+      }
     };
   }
 
-  /** The JDK's channels accept a heap buffer, which they copy to a direct one of their thread. */
+  /** Sockets read and write the heap buffer through the {@link StagingBuffer}. */
   @Override
   protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
     return newHeapBuffer(initialCapacity, maxCapacity);

@@ -103,6 +103,11 @@ final class SocketOutput {
     if (batching == Batching.PER_ROUND) {
       opened.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
     }
+    StagingBuffer stagingBuffer =
+        opened.alloc() instanceof SessionAllocator allocator ? allocator.stagingBuffer : null;
+    if (stagingBuffer != null) {
+      opened.pipeline().addFirst(new StagedWriteHandler(stagingBuffer));
+    }
     if (opened.pipeline().get(TlsHandler.class) != null) {
       return;
     }
@@ -112,7 +117,9 @@ final class SocketOutput {
       FileDescriptor file = unix.fd();
       directWriter = bytes -> file.write(bytes, bytes.position(), bytes.limit());
     } else if (opened instanceof AbstractNioChannel nio) {
-      directWriter = ((WritableByteChannel) nio.unsafe().ch())::write;
+      WritableByteChannel socket = (WritableByteChannel) nio.unsafe().ch();
+      directWriter =
+          stagingBuffer == null ? socket::write : bytes -> stagingBuffer.writeBytes(socket, bytes);
     }
   }
 
