@@ -24,12 +24,19 @@ measured by itself. [Measurements](earlier-measurements.md#memory-and-disk-space
 ## The smallest node with much data
 
 Nodes of 1,024 MiB with two loops shared 4 saturated cores. By bytes, 55% of the data were values of 4 MiB with keys of 4,096 bytes, 33% values of 32 KiB, 9% such keys alone, and 3% small rows.
-After the load, a pin was enumerated again and again, a consumer read a feed of all namespaces, and about 1 MB/s was overwritten. Each row is one run of `59f784d2`.
+After the load, a pin was enumerated again and again, a consumer read a feed of all namespaces, and about 1 MB/s was overwritten. Each row is one run, the first three of `59f784d2`.
 
 | Nodes | Data per node | Faults | Result | Peak resident MiB |
 |---|---|---|---|---|
 | 3, of which 2 avoid leadership; 12 shards | 5,004 MiB | One is erased and repaired at 25 MiB/s, while 6 replicas move to a disk of 12 MiB/s | Done in 6 minutes, with equal replicas | 842 |
 | 1; 12 shards | 11,470 MiB | 6 replicas move to a disk of 12 MiB/s | Done in 14 minutes | 825 |
 | As the first, with 48 shards | About 2,000 MiB | The same, and heap dumps paused the leader twice | [A node exited](bugs/pages-exhausted-heap.md) | |
+| The same with that fix, on less busy cores | 2,444 MiB | The same | Done in 4 minutes, with equal replicas | 841 |
 
-The disk had no space for three replicas of 10 GiB. The first two runs passed, but their full collections left up to 408 MiB of the heap's 512, which was the reason for the third.
+The disk had no space for three replicas of 10 GiB. The first two runs passed, but their full collections left up to 408 MiB of the heap's 512, which was the reason for the third. In the last, they still left up to 399 MiB.
+
+A node that was stopped after 1,562 MiB of aborted votes in 12 s started again within its heap.
+
+With [index pages](bugs/log-index-exhausted-heap.md), the index stayed at about 6 MiB while one member was down, another was repaired, and 1.26 million transactions committed in 22 shards.
+At `--snapshot-mib-per-second 1`, neither the repair nor the third member's catch-up had ended 400 s after its return; that was not traced.
+In a second run with 0.73 million, all nodes restarted with the default rate, and were healthy within a minute, with equal replicas.
