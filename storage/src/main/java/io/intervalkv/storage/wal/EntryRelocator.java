@@ -95,8 +95,13 @@ final class EntryRelocator {
       }
       long firstIndex = copy.getLastIndex() + 1;
       if (!group.isEntryLocated(firstIndex)) {
-        pager.loadPage(
-            groupId, group, firstIndex, this::readNextEntries, () -> copyEntries(List.of()));
+        pager.loadPages(
+            groupId,
+            group,
+            firstIndex,
+            getStepBytes(),
+            this::readNextEntries,
+            () -> copyEntries(List.of()));
         return;
       }
       if (group.getAddress(firstIndex) >= segments.getDurableAddress()) {

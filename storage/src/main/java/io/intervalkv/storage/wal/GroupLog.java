@@ -3,6 +3,7 @@ package io.intervalkv.storage.wal;
 import io.intervalkv.raft.HardState;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -61,10 +62,8 @@ final class GroupLog {
 
   private long firstResidentIndex = 1;
 
-  // The page that was loaded last, and the range of indexes for which it is valid.
-  private @Nullable IndexPage cachedPage;
-  private long firstCachedIndex;
-  private long lastCachedIndex;
+  /** The pages that were loaded last. */
+  private Map<PageReference, IndexPage> cachedPages = Map.of();
 
   // Ring buffers of the resident entries, whose capacity is a power of two.
   private long[] addresses = new long[INITIAL_CAPACITY];
@@ -121,7 +120,11 @@ final class GroupLog {
 
   /** Returns an index through which all entries from the located {@code index} on are located. */
   long getLastLocatedIndex(long index) {
-    return index >= firstResidentIndex ? lastIndex : getPageEndIndex(index) - 1;
+    long endIndex = index;
+    while (endIndex < firstResidentIndex && isEntryLocated(endIndex)) {
+      endIndex = getPageEndIndex(endIndex);
+    }
+    return endIndex >= firstResidentIndex ? lastIndex : endIndex - 1;
   }
 
   /** Requires {@link #isEntryLocated}, as do the sizes. */
@@ -198,7 +201,7 @@ final class GroupLog {
     baseIndex = source.baseIndex;
     pagesByFirstIndex = source.pagesByFirstIndex;
     firstResidentIndex = source.firstResidentIndex;
-    cachedPage = null;
+    cachedPages = Map.of();
     addresses = source.addresses;
     recordSizes = source.recordSizes;
     uncompressedSizes = source.uncompressedSizes;
@@ -215,7 +218,7 @@ final class GroupLog {
       termsByFirstIndex.tailMap(index, true).clear();
       pagesByFirstIndex.tailMap(index, true).clear();
       firstResidentIndex = Math.min(firstResidentIndex, index);
-      cachedPage = null;
+      cachedPages = Map.of();
     }
     if (index - firstResidentIndex >= addresses.length) {
       resizeBuffers(2 * addresses.length);
@@ -240,7 +243,7 @@ final class GroupLog {
     termsByFirstIndex.clear();
     termsByFirstIndex.put(baseIndex, lastTerm);
     pagesByFirstIndex.clear();
-    cachedPage = null;
+    cachedPages = Map.of();
     setFirstResidentIndex(baseIndex + 1);
   }
 
@@ -251,7 +254,7 @@ final class GroupLog {
     termsByFirstIndex.headMap(baseIndex, false).clear();
     if (baseIndex + 1 >= firstResidentIndex) {
       pagesByFirstIndex.clear();
-      cachedPage = null;
+      cachedPages = Map.of();
       setFirstResidentIndex(baseIndex + 1);
     } else {
       pagesByFirstIndex.headMap(pagesByFirstIndex.floorKey(baseIndex + 1), false).clear();
@@ -323,22 +326,18 @@ final class GroupLog {
     return Objects.requireNonNull(pagesByFirstIndex.floorEntry(index)).getValue();
   }
 
-  /** Locates the entries of {@code page}, if {@code index} still belongs to {@code reference}. */
-  void cachePage(long index, PageReference reference, IndexPage page) {
-    if (containsEntry(index) && index < firstResidentIndex && findPage(index).equals(reference)) {
-      cachedPage = page;
-      firstCachedIndex = Objects.requireNonNull(pagesByFirstIndex.floorKey(index));
-      lastCachedIndex = getPageEndIndex(index) - 1;
-    }
+  /** Replaces the pages that were loaded earlier. A page that was dropped meanwhile is unused. */
+  void cachePages(Map<PageReference, IndexPage> pages) {
+    cachedPages = pages;
   }
 
   private @Nullable IndexPage findLoadedPage(long index) {
-    return cachedPage != null && index >= firstCachedIndex && index <= lastCachedIndex
-        ? cachedPage
-        : findPage(index).unstoredPage();
+    PageReference reference = findPage(index);
+    return reference.unstoredPage() != null ? reference.unstoredPage() : cachedPages.get(reference);
   }
 
-  private long getPageEndIndex(long index) {
+  /** Returns the index after the page of the stored entry at {@code index}. */
+  long getPageEndIndex(long index) {
     return Objects.requireNonNullElse(pagesByFirstIndex.higherKey(index), firstResidentIndex);
   }
 

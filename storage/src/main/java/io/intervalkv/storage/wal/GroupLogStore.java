@@ -112,10 +112,11 @@ final class GroupLogStore implements RaftLogStore {
     if (!group.containsEntry(firstIndex)) {
       backgroundExecutor.submit(List::of, callback);
     } else if (!group.isEntryLocated(firstIndex)) {
-      pager.loadPage(
+      pager.loadPages(
           groupId,
           group,
           firstIndex,
+          maxBytes,
           () -> readEntries(firstIndex, lastIndex, maxBytes, callback),
           () -> callback.accept(List.of()));
     } else if (group.getAddress(firstIndex) >= segments.getDurableAddress()) {

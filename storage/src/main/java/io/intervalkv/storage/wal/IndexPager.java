@@ -5,6 +5,10 @@ import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.codec.MalformedDataException;
 import io.intervalkv.protocol.runtime.BlockingExecutor;
 import io.intervalkv.storage.file.CorruptStorageException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +21,10 @@ final class IndexPager {
   private static final int MAX_PAGE_ENTRY_COUNT = 4096;
   private static final int MIN_RESIDENT_ENTRY_COUNT = 2;
 
-  private record PageResult(@Nullable IndexPage page, @Nullable CorruptStorageException error) {}
+  private record PageLocation(GroupLog.PageReference reference, Segment segment) {}
+
+  private record PageResult(
+      Map<GroupLog.PageReference, IndexPage> pages, @Nullable CorruptStorageException error) {}
 
   private final long maxResidentCount;
   private final LogState state;
@@ -65,33 +72,34 @@ final class IndexPager {
   }
 
   /**
-   * Loads the page of the evicted entry at {@code index}, and later runs one of the callbacks.
+   * Loads the page of the evicted entry at {@code index} and the following ones that a read of
+   * {@code maxBytes} needs, and later runs one of the callbacks.
    *
    * @param retryCallback must check {@code group} again, which may have changed meanwhile
-   * @param damageCallback runs if the page is damaged, so that its entries cannot be read
+   * @param damageCallback runs if the first page is damaged, so that its entries cannot be read
    */
-  void loadPage(
-      int groupId, GroupLog group, long index, Runnable retryCallback, Runnable damageCallback) {
-    GroupLog.PageReference reference = group.findPage(index);
-    if (reference.recordAddress() >= segments.getDurableAddress()) {
+  void loadPages(
+      int groupId,
+      GroupLog group,
+      long index,
+      int maxBytes,
+      Runnable retryCallback,
+      Runnable damageCallback) {
+    List<PageLocation> locations = listDurablePages(group, index, maxBytes);
+    if (locations.isEmpty()) {
       committer.runAfterDurable(retryCallback);
       return;
     }
-    Segment segment = segments.findSegment(reference.recordAddress());
+    // Segments are released in order, so the first one protects the others.
+    Segment segment = locations.getFirst().segment();
     segment.readerCount++;
     backgroundExecutor.submit(
-        () -> {
-          try {
-            return new PageResult(readPage(groupId, segment, reference), null);
-          } catch (CorruptStorageException exception) {
-            return new PageResult(null, exception);
-          }
-        },
+        () -> readPages(groupId, locations),
         result -> {
           segment.readerCount--;
           segments.startMaintenance();
-          if (result.page() != null) {
-            group.cachePage(index, reference, result.page());
+          if (!result.pages().isEmpty()) {
+            group.cachePages(result.pages());
             retryCallback.run();
           } else if (result.error() != null) {
             segments.markDamaged(segment, result.error());
@@ -104,11 +112,44 @@ final class IndexPager {
         });
   }
 
-  /** Is like {@link #loadPage}, but blocks, and throws if the page is damaged. */
+  /** Is like {@link #loadPages} for one page, but blocks, and throws if the page is damaged. */
   void loadPageBlocking(int groupId, GroupLog group, long index) {
     GroupLog.PageReference reference = group.findPage(index);
     Segment segment = segments.findSegment(reference.recordAddress());
-    group.cachePage(index, reference, readPage(groupId, segment, reference));
+    group.cachePages(Map.of(reference, readPage(groupId, segment, reference)));
+  }
+
+  /** The result is empty if the page of {@code firstIndex} is not durable yet. */
+  private List<PageLocation> listDurablePages(GroupLog group, long firstIndex, int maxBytes) {
+    List<PageLocation> locations = new ArrayList<>();
+    long endIndex = Math.min(group.getFirstResidentIndex(), firstIndex + MAX_PAGE_ENTRY_COUNT);
+    long sizeBytes = 0;
+    for (long index = firstIndex;
+        index < endIndex && sizeBytes <= maxBytes;
+        index = group.getPageEndIndex(index)) {
+      GroupLog.PageReference reference = group.findPage(index);
+      if (reference.unstoredPage() != null
+          || reference.recordAddress() >= segments.getDurableAddress()) {
+        break;
+      }
+      locations.add(new PageLocation(reference, segments.findSegment(reference.recordAddress())));
+      sizeBytes += reference.uncompressedBytes();
+    }
+    return locations;
+  }
+
+  /** Reads the pages up to the first damaged one. Blocking; may run on any thread. */
+  private static PageResult readPages(int groupId, List<PageLocation> locations) {
+    Map<GroupLog.PageReference, IndexPage> pages = new HashMap<>();
+    try {
+      for (PageLocation location : locations) {
+        pages.put(
+            location.reference(), readPage(groupId, location.segment(), location.reference()));
+      }
+      return new PageResult(pages, null);
+    } catch (CorruptStorageException exception) {
+      return new PageResult(pages, exception);
+    }
   }
 
   private static IndexPage readPage(

@@ -72,6 +72,21 @@ class IndexPagerTest {
     assertThat(log.countIndexBytes()).isLessThan(MAX_MEMORY_BYTES);
   }
 
+  /** With one page per read, a follower could receive entries more slowly than they are added. */
+  @Test
+  void readsTheEntriesOfSeveralPagesAtOnce() {
+    log = scheduler.openLog(directory, SETTINGS.limitIndex(1), Map.of());
+    appendEntries(1, 1000);
+    List<LogEntry> entries = new ArrayList<>();
+
+    log.getLogStore(1).readEntries(1, Long.MAX_VALUE, 1 << 20, entries::addAll);
+    scheduler.runUntilIdle();
+
+    assertSameEntries(
+        entries,
+        LongStream.rangeClosed(1, 1000).mapToObj(index -> createIndexedEntry(1, index)).toList());
+  }
+
   @Test
   void reportsADamagedPageAndRecoversItsEntries() {
     appendEntries(1, ENTRY_COUNT);
