@@ -10,4 +10,4 @@
 
 **Cost.** 10 KB a second for each pair of loops during relays.
 
-**Limit.** The probe's reply is small, so by reading it misses a loss in the leader's outbound direction only. That needs a request with a large reply, and has no test.
+**Limit.** The probe's reply is small, so it misses a loss in the leader's outbound direction only. That needs a request with a large reply. `OutboundLossTest` has the expected failure.

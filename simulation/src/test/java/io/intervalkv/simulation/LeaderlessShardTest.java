@@ -13,8 +13,10 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 1 and 2 of 4 stop, so each other loop has shards with and without a majority. */
 class LeaderlessShardTest {
@@ -46,6 +48,48 @@ class LeaderlessShardTest {
           .isNotEmpty()
           .allMatch(read -> read.isDone() && !read.isCompletedExceptionally());
     }
+  }
+
+  @Test
+  void writesAHealthyKeyAfterACommitOfASessionThatHasSeenTheOutage() {
+    assertHealthyKeyStaysWritable(/* readsUnavailableKey= */ true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A session does not probe a participant that it only writes, so the others vote",
+      withExceptions = AssertionError.class)
+  void writesAHealthyKeyAfterACommitOfASessionThatHasNotSeenTheOutage() {
+    assertHealthyKeyStaysWritable(/* readsUnavailableKey= */ false);
+  }
+
+  private void assertHealthyKeyStaysWritable(boolean readsUnavailableKey) {
+    Database writer = connectSession();
+    Database otherWriter = connectSession();
+    Key healthyKey = listShardKeys(writer, /* hasMajority= */ true).getFirst();
+    Key unavailableKey = listShardKeys(writer, /* hasMajority= */ false).getFirst();
+    cluster.getNodes().subList(0, 2).forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(8));
+    if (readsUnavailableKey) {
+      var _ = writer.beginTransaction().getAsync(unavailableKey);
+    }
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+    Transaction transaction = writer.beginTransaction();
+    cluster.waitForResult(transaction.getAsync(healthyKey));
+    transaction.put(healthyKey, new byte[1]);
+    transaction.put(unavailableKey, new byte[1]);
+    var _ = transaction.commitAsync();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(3));
+
+    var update =
+        otherWriter.runTransactionAsync(
+            other ->
+                other
+                    .getForUpdateAsync(healthyKey)
+                    .thenRun(() -> other.put(healthyKey, new byte[1])));
+    cluster.waitUntil("the end of the update", update::isDone);
+
+    assertThat(update).isCompleted();
   }
 
   private static List<Key> listShardKeys(Database database, boolean hasMajority) {

@@ -1,0 +1,230 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.CommitResult;
+import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.protocol.AbortReason;
+import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.message.Request;
+import io.intervalkv.simulation.network.Frame;
+import io.intervalkv.simulation.network.FrameRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Transactions whose retries all abort, without a fault. A control without the trigger precedes
+ * each expected failure. All times are simulated.
+ */
+class StarvationTest extends ScriptedClusterFixture {
+  private final Key hotKey = keys.getFirst();
+  private final Database otherSession =
+      cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+
+  @Test
+  void commitsASlowUploadToOneShard() {
+    assertCommits(createSlowUpload(hotKey.withSort(VALUE)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The shard that has voted starts a recovery before the other has its prepare",
+      withExceptions = AssertionError.class)
+  void commitsASlowUploadToTwoShards() {
+    assertCommits(createSlowUpload(keys.getLast()));
+  }
+
+  /** The value takes 1.7 s, at 2.5 MB/s. */
+  private Body createSlowUpload(Key valueKey) {
+    int valueBytes = 4 << 20;
+    delayPrepares(frame -> frame.bytes().length > valueBytes, Duration.ofNanos(400L * valueBytes));
+    return transaction -> {
+      transaction.put(hotKey, VALUE);
+      transaction.put(valueKey, new byte[valueBytes]);
+      return CompletableFuture.completedFuture(null);
+    };
+  }
+
+  @Test
+  void commitsLargeValuesAfterAnUncontendedReadForUpdate() {
+    assertCommits(createLargeUpdate());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The intent expires while the leader logs the values of its owner's commit",
+      withExceptions = AssertionError.class)
+  void commitsLargeValuesAfterAContendedReadForUpdate() {
+    startLoad(20, () -> otherSession.runTransactionAsync(this::updateHotKey));
+    assertCommits(createLargeUpdate());
+  }
+
+  /** Slow syncs make the logging of the values take longer than the longest lease, 300 ms. */
+  private Body createLargeUpdate() {
+    cluster.getNodes().forEach(node -> node.getMachine().setDiskLatencyNanos(10_000_000));
+    byte[] value = new byte[1 << 20];
+    return transaction -> {
+      for (byte index = 0; index < 15; index++) {
+        transaction.put(hotKey.withSort(new byte[] {index}), value);
+      }
+      return updateHotKey(transaction);
+    };
+  }
+
+  @Test
+  void commitsALateWriteOfAKeyWithoutReaders() {
+    assertCommits(createLateWrite());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The waiters of a retry's intent bound its vote below the other shard's latest read",
+      withExceptions = AssertionError.class)
+  void commitsALateWriteOfAKeyWithReaders() {
+    startLoad(1, () -> otherSession.beginSnapshotTransaction().getAsync(keys.getLast()));
+    assertCommits(createLateWrite());
+  }
+
+  /** Reads the hot key, and writes a key whose shard gets each prepare 50 ms later. */
+  private Body createLateWrite() {
+    delayPrepares(frame -> frame.hasShard(2), Duration.ofMillis(50));
+    startLoad(10, () -> otherSession.runTransactionAsync(this::updateHotKey));
+    return transaction ->
+        transaction
+            .getAsync(hotKey)
+            .thenCompose(_ -> createDelay(100))
+            .thenRun(() -> transaction.put(keys.getLast(), VALUE));
+  }
+
+  @Test
+  void keepsAnIntentThatIsSharedWithActiveReaders() {
+    assertLongReadsCommit(/* otherStepMillis= */ 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shared intent has only the lease of its first holder",
+      withExceptions = AssertionError.class)
+  void keepsAnIntentThatIsSharedWithStalledReaders() {
+    assertLongReadsCommit(/* otherStepMillis= */ 400);
+  }
+
+  /** Each long transaction takes 1 s, and renews its intent every 100 ms. */
+  private void assertLongReadsCommit(int otherStepMillis) {
+    Key counterKey = hotKey.withSort(VALUE);
+    cluster.waitForResult(
+        database.runTransactionAsync(
+            transaction -> {
+              transaction.putCounter(counterKey, 0);
+              return CompletableFuture.completedFuture(null);
+            }));
+    startLoad(
+        20,
+        () ->
+            otherSession.runTransactionAsync(
+                transaction -> {
+                  transaction.put(hotKey, VALUE);
+                  transaction.add(counterKey, 1, 0, Long.MAX_VALUE);
+                  return CompletableFuture.completedFuture(null);
+                }));
+    for (int index = 0; index < 24; index++) {
+      Body body = createSteps(counterKey, 1, otherStepMillis);
+      startLoad(1, () -> otherSession.runTransactionAsync(body));
+    }
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(1));
+    for (int index = 0; index < 3; index++) {
+      assertCommits(createSteps(counterKey, 10, 100));
+    }
+  }
+
+  /** The counter keeps the transaction from committing before the next write of the hot key. */
+  private Body createSteps(Key counterKey, int stepCount, int stepMillis) {
+    return transaction -> {
+      CompletableFuture<?> lastRead = transaction.getAsync(hotKey);
+      for (int step = 0; step < stepCount; step++) {
+        Key key = Key.of("step" + step);
+        lastRead =
+            lastRead
+                .thenCompose(_ -> createDelay(stepMillis))
+                .thenCompose(_ -> transaction.getAsync(key));
+      }
+      return lastRead.thenRun(() -> transaction.add(counterKey, 1, 0, Long.MAX_VALUE));
+    };
+  }
+
+  private CompletableFuture<Void> updateHotKey(Transaction transaction) {
+    return transaction.getForUpdateAsync(hotKey).thenRun(() -> transaction.put(hotKey, VALUE));
+  }
+
+  /** The third attempt claims all keys of a transaction, so it must be the last. */
+  private void assertCommits(Body body) {
+    List<AbortReason> abortReasons = new ArrayList<>();
+    CompletableFuture<Void> result =
+        database.runTransactionAsync(
+            transaction -> {
+              transaction.setResultListener(
+                  attemptResult -> {
+                    if (attemptResult instanceof CommitResult.Aborted aborted) {
+                      abortReasons.add(aborted.reason());
+                    }
+                  });
+              return body.apply(transaction);
+            });
+    cluster.waitUntil("the end of the transaction", result::isDone);
+
+    assertThat(abortReasons).hasSizeLessThan(3);
+    assertThat(result).isCompleted();
+  }
+
+  /** Repeats {@code request} with pauses of {@code pauseMillis}, and returns after 50 ms. */
+  private void startLoad(int pauseMillis, Supplier<CompletableFuture<?>> request) {
+    repeatRequest(pauseMillis, request);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(50));
+  }
+
+  private void repeatRequest(int pauseMillis, Supplier<CompletableFuture<?>> request) {
+    var _ =
+        request
+            .get()
+            .handle((_, _) -> pauseMillis)
+            .thenCompose(this::createDelay)
+            .thenRun(() -> repeatRequest(pauseMillis, request));
+  }
+
+  private CompletableFuture<Void> createDelay(int millis) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    cluster.getScheduler().schedule(millis * 1_000_000L, () -> result.complete(null));
+    return result;
+  }
+
+  private void delayPrepares(Predicate<Frame> selector, Duration delay) {
+    Predicate<Frame> isDelayed =
+        frame ->
+            frame.isRequest(Request.Prepare.class)
+                && frame.source().equals(client.getMachine())
+                && selector.test(frame);
+    FrameRule rule = cluster.getNetwork().holdFrames(isDelayed);
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (isDelayed.test(frame)) {
+                cluster
+                    .getScheduler()
+                    .schedule(delay.toNanos(), () -> rule.deliverFrames(frame::equals));
+              }
+            });
+  }
+
+  private interface Body extends Function<Transaction, CompletionStage<Void>> {}
+}
