@@ -63,7 +63,8 @@ All processes shared one raw clock, so only the simulator tests drift.
 
 An independent tester then cut off a group whose hot key got 45 updates a second. It committed 25 falling to 12 a second, with 375 refused calls, and all 45 before the change.
 Each holder's read waits for the previous write's version, so **one key commits at most once per width**; that is the price of the order. The wait also outlasted the intents, so holders lost their turns and aborted.
-Without holdover the same script gets versions out of order, which is worse.
+On a node that is not synchronized, an intent now includes that wait; `ClusterTimeTest.updatesAHotKeyWithoutAbortsInHoldover` fails without that. One rerun had up to 9 repeated attempts in 2 s instead of 48, but its rate still fell from 22 to 10 a second between 12 and 28 s.
+That is about half of one commit per wait, which the simulator reaches; I did not find the cause of the difference. Without holdover the same script gets versions out of order, which is worse.
 
 ## Do the checks notice?
 

@@ -26,6 +26,7 @@ import io.intervalkv.simulation.runtime.Trace;
 import io.intervalkv.transport.Handshake;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -288,6 +289,32 @@ class ClusterTimeTest {
 
     assertThat(listUncertaintiesMicros()).hasSize(6).containsOnly(0L);
     assertThat(measureCommitNanos()).isLessThan(80_000_000);
+  }
+
+  /** Each read waits for the previous write's version, which takes longer than a usual intent. */
+  @Test
+  void updatesAHotKeyWithoutAbortsInHoldover() {
+    startCluster(0);
+    hosts.forEach(SimulatedNode::kill);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(22));
+    Key key = keys.getLast();
+
+    List<CompletableFuture<CommitResult>> commits = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      Transaction transaction = sessions.get(index % 2).beginTransaction();
+      commits.add(
+          transaction
+              .getForUpdateAsync(key)
+              .thenCompose(
+                  _ -> {
+                    transaction.put(key, VALUE);
+                    return transaction.commitAsync();
+                  }));
+    }
+
+    assertThat(commits)
+        .map(cluster::waitForResult)
+        .hasOnlyElementsOfType(CommitResult.Committed.class);
   }
 
   /** The second group gets no sample in the first 3 s after the restart. */

@@ -19,6 +19,7 @@ import io.intervalkv.server.shard.concurrency.RangeTable;
 import io.intervalkv.server.shard.leader.IntentQueue.Acquisition;
 import io.intervalkv.server.statemachine.LoopContext;
 import io.intervalkv.server.statemachine.Responder;
+import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
 import java.util.ArrayList;
@@ -209,7 +210,21 @@ final class IntentTable {
 
   private long getBaseLeaseNanos() {
     return Math.clamp(
-        LEASE_ROUND_TRIP_COUNT * roundTrip.getNanos(), MIN_LEASE_NANOS, MAX_LEASE_NANOS);
+        LEASE_ROUND_TRIP_COUNT * roundTrip.getNanos(),
+        Math.min(MIN_LEASE_NANOS + computeWithheldNanos(), MAX_LEASE_NANOS),
+        MAX_LEASE_NANOS);
+  }
+
+  /**
+   * A client withholds a value until the cluster time has passed its write. On a node that is not
+   * synchronized, that can take longer than a lease. The factor covers the client's slower clock.
+   */
+  private long computeWithheldNanos() {
+    TimeReading reading = loopContext.readClusterTime();
+    return reading.isSynchronized()
+        ? 0
+        : TimeUnit.MICROSECONDS.toNanos(
+            2 * Math.max(0, reading.versionMicros() - loopContext.getPastClusterMicros()));
   }
 
   private void continueAcquisition(Acquisition acquisition) {
