@@ -18,6 +18,7 @@ import io.intervalkv.server.shard.ShardHarness.Call;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client of the attempt {@link #id} sends no decision. */
@@ -61,6 +62,26 @@ class VoteCollectionTest {
 
     assertThat(read.getResult().writeVersion()).isEqualTo(hasOtherVoted ? version : 0);
     assertThat(shard.sentRequests).as("requests that could change an outcome").isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0", "200, 1"})
+  void spacesTheCollectionsOfAShard(int pauseMillis, int expectedQueryCount) {
+    queueRead();
+    prepareOwner();
+    shard.advanceMillis(21);
+    answerQuery(Aborted.UNSPECIFIED);
+    shard.advanceMillis(pauseMillis);
+
+    Key otherKey = shard.createKey();
+    IntentClaim otherOwner = shard.createClaim(false, 1000);
+    shard.readForUpdate(otherOwner, otherKey);
+    shard.readForUpdate(shard.createClaim(false, 1000), otherKey);
+    shard.sendPrepare(
+        shard.createHomeId(), 0, List.of(), otherOwner, new KeyAccess(otherKey, 0, true, VALUE));
+    shard.advanceMillis(50);
+
+    assertThat(shard.voteQueries).hasSize(expectedQueryCount);
   }
 
   /** A deposed leader votes on a delayed request that its successor has committed earlier. */

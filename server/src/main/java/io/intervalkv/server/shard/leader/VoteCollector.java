@@ -26,12 +26,19 @@ final class VoteCollector {
   /** Below this, a late decision delays no transaction by enough to justify the packets. */
   private static final long MIN_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /**
+   * Slow clients make many decisions late at once. Without this limit, their collections add up to
+   * half to a leader's packets, which makes further decisions late. See journal/time-budget.md.
+   */
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final ShardContext context;
   private final ScopedEventLoop term;
   private final int shardId;
   private final DecisionRecorder decisions;
   private final EffectiveRoundTrip roundTrip;
   private final ParticipantRequester requester;
+  private long nextCollectionNanos = Long.MIN_VALUE;
 
   VoteCollector(
       ShardContext context,
@@ -48,7 +55,10 @@ final class VoteCollector {
     this.requester = requester;
   }
 
-  /** Collects the votes of {@code holder} once, if it stays undecided for 1.5 times the mean. */
+  /**
+   * Collects the votes of {@code holder} at most once, if it stays undecided for 1.5 times the
+   * mean.
+   */
   void collectVotesIfLate(KeyHolder holder) {
     if (context.getClusterMap().getFormat().activeVersion() < FormatRange.VERSION_7
         || !(holder instanceof ShardAttempt attempt)
@@ -74,9 +84,11 @@ final class VoteCollector {
     int[] participants = accept.participants();
     DecisionFunction function = new DecisionFunction(participants.length, accept.deferredReads());
     int ownIndex = Arrays.binarySearch(participants, shardId);
-    if (function.isDeferred(ownIndex)) {
+    long nowNanos = term.getMonotonicNanos();
+    if (function.isDeferred(ownIndex) || nowNanos < nextCollectionNanos) {
       return;
     }
+    nextCollectionNanos = nowNanos + MIN_INTERVAL_NANOS;
     context.countEvent("vote_collections");
     for (int index = 0; index < participants.length; index++) {
       int participantIndex = index;
