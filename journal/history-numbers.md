@@ -54,7 +54,7 @@ These options were compared by reasoning.
 
 | Rule | Reason |
 |---|---|
-| A node refuses a map that drops a replica of a hosted shard without a later report | The targets keep their data, and the leader keeps the addresses of added nodes. Its router still adopts that map |
+| A node refuses a map that drops a replica of a hosted shard without a later report | The targets keep their data, and the leader keeps the addresses of added nodes. The node [passes that map to its routers](bugs/moved-metadata-shard-blocked-map-correction.md), where the leader reads it |
 | A leader whose membership is ahead of that map first commits a higher generation without learners | No leader with a discarded map then continues a move. The generation also orders delayed reports |
 | It asks the map's replicas for their terms, and needs a majority without a later history | The report deletes them. After 60 s without that majority it reports anyway, because replaced machines never answer |
 | A confirmed shard reports its history number as its generation | The nodes of its discarded history then adopt the map, and their reports no longer count |

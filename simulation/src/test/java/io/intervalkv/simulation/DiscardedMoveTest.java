@@ -116,6 +116,40 @@ class DiscardedMoveTest {
     assertRecovery(otherShard, 1);
   }
 
+  /** The discarded metadata shard keeps a leader, so no reply has the confirmed map's epoch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesAMovedShardAfterTheMetadataShardHasMovedToo(boolean areNodesRestarted) {
+    List<SimulatedNode> sources = List.copyOf(cluster.getNodes());
+    Partition partition =
+        discardInPartition(
+            () -> {
+              listHosts(otherShard).forEach(this::addReplacement);
+              sources.forEach(source -> setNodeState(source, NodeState.DRAINING));
+              cluster.waitUntil(
+                  "the moves",
+                  () ->
+                      firstMap.getNodes().stream()
+                          .allMatch(
+                              node ->
+                                  cluster
+                                      .findLatestMap()
+                                      .orElseThrow()
+                                      .listHostedShards(node.nodeId())
+                                      .isEmpty()));
+              writeCounter(cluster.startClient(), otherShard, 1);
+            });
+    if (areNodesRestarted) {
+      cluster.getNodes().forEach(SimulatedNode::cutPower);
+      cluster.getNodes().forEach(SimulatedNode::start);
+    }
+
+    cluster.getNetwork().removePartition(partition);
+    advanceSeconds(20);
+
+    assertRecovery(otherShard, 1);
+  }
+
   /** The moved replicas form a majority of the earlier history, which must not win. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -170,6 +170,10 @@ final class LoopRuntime
     peerMonitor.getTickTimer().recordActivity();
   }
 
+  void updateRouter(ClusterMap newMap) {
+    router.updateClusterMap(newMap);
+  }
+
   /**
    * @param lostShardIds the shards whose replicas are known to have lost their data
    */

@@ -170,7 +170,8 @@ public final class Node {
     nodeId = joinedRecord.nodeId();
     NodeEnvironment.LoopResources first = environment.getLoops().getFirst();
     recordUpdater =
-        new NodeRecordUpdater(recordStore, joinedRecord, getRelease(), this::publishMap);
+        new NodeRecordUpdater(
+            recordStore, joinedRecord, getRelease(), this::publishMap, this::updateRouters);
     gossip =
         new MapGossip(
             first.eventLoop(),
@@ -213,6 +214,16 @@ public final class Node {
     }
     Objects.requireNonNull(gossip).spreadMap(map);
     Objects.requireNonNull(timeExchange).updateMap(map);
+  }
+
+  /**
+   * Leaders correct the map of their router. It would never learn {@code refusedMap} from a reply,
+   * if all of its requests go to nodes that refuse it too.
+   */
+  private void updateRouters(ClusterMap refusedMap) {
+    for (NodeLoop loop : loops) {
+      loop.getEventLoop().execute(() -> loop.updateRouter(refusedMap));
+    }
   }
 
   /** Reports a committed map, which may be an old one. Called on any loop. */

@@ -158,6 +158,15 @@ final class NodeLoop implements Acceptor {
     }
   }
 
+  /**
+   * A loop that is still opening its storage receives {@code map} after a later gossip exchange.
+   */
+  void updateRouter(ClusterMap map) {
+    if (runtime != null) {
+      runtime.updateRouter(map);
+    }
+  }
+
   @Override
   public ConnectionListener accept(Handshake handshake, Connection connection) {
     AccessPolicy.checkHandshake(handshake, connection);

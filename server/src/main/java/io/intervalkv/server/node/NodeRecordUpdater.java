@@ -24,17 +24,23 @@ final class NodeRecordUpdater {
 
   private final NodeRecordStore store;
   private final Consumer<NodeRecord> onMapStored;
+  private final Consumer<ClusterMap> onMapRefused;
   private final Release release;
   private NodeRecord record;
   private boolean isStoringMap;
   private long refusedEpoch;
 
   NodeRecordUpdater(
-      NodeRecordStore store, NodeRecord record, Release release, Consumer<NodeRecord> onMapStored) {
+      NodeRecordStore store,
+      NodeRecord record,
+      Release release,
+      Consumer<NodeRecord> onMapStored,
+      Consumer<ClusterMap> onMapRefused) {
     this.release = release;
     this.store = store;
     this.record = record;
     this.onMapStored = onMapStored;
+    this.onMapRefused = onMapRefused;
   }
 
   /** Adopts {@code map} if it is a later epoch of this cluster. */
@@ -42,6 +48,7 @@ final class NodeRecordUpdater {
     ClusterMap latestMap = record.requireCluster().map();
     if (map.getClusterId() == latestMap.getClusterId() && map.getEpoch() > latestMap.getEpoch()) {
       if (hasLostMoves(latestMap, map)) {
+        onMapRefused.accept(map);
         return;
       }
       SettingsCheck.verifyFormat(map, release);
