@@ -7,6 +7,7 @@ import io.intervalkv.storage.engine.KeySpace;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.engine.ViewLostException;
 import io.intervalkv.storage.file.ScrubPosition;
+import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.local.DescriptorRetry;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.FileInputStream;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDBException;
@@ -44,6 +46,14 @@ class DescriptorExhaustionTest {
   @Test
   void finishesAFlushOnceADescriptorIsFree(@TempDir Path directory) throws Exception {
     assertThat(runProcess(directory, "flush")).as(readOutput(directory)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A flush waits for a descriptor only before it creates its table",
+      withExceptions = AssertionError.class)
+  void finishesAFlushWhoseTableTakesTheLastDescriptor(@TempDir Path directory) throws Exception {
+    assertThat(runProcess(directory, "started-flush")).as(readOutput(directory)).isZero();
   }
 
   @Test
@@ -99,6 +109,7 @@ class DescriptorExhaustionTest {
     Path root = Path.of(arguments[0]);
     switch (arguments[1]) {
       case "flush" -> runFlush(root);
+      case "started-flush" -> runFlushWithOneDescriptor(root);
       case "read" -> runRead(root);
       case "scan" -> runScans(root);
       case "compaction" -> runCompaction(root);
@@ -263,6 +274,38 @@ class DescriptorExhaustionTest {
             engine.write(writer -> writer.put(KeySpace.ROWS, new byte[20], new byte[20]));
             engine.flush();
           });
+    }
+  }
+
+  /** The flush opens a blob file while its table is open, so the shortage begins between both. */
+  private static void runFlushWithOneDescriptor(Path root) throws Exception {
+    try (RocksDbResources resources =
+            new RocksDbResources(RocksDbResources.MIN_MEMORY_BUDGET_BYTES);
+        StorageEngine engine = RocksDbEngine.openEngine(root.resolve("state"), resources)) {
+      Runnable flush =
+          () -> {
+            engine.write(writer -> writer.put(KeySpace.LARGE_ROWS, new byte[20], new byte[20]));
+            engine.flush();
+          };
+      // Loading the classes of a flush and of its failure needs descriptors.
+      flush.run();
+      Class.forName(StorageIoException.class.getName());
+      FutureTask<Boolean> task = new FutureTask<>(flush, true);
+      Thread thread = new Thread(task);
+      List<FileInputStream> streams = new ArrayList<>();
+      // A background thread may hold a descriptor during one attempt.
+      for (int attemptIndex = 0; attemptIndex < 10; attemptIndex++) {
+        streams.addAll(exhaustDescriptors());
+        Thread.sleep(50);
+      }
+      streams.removeLast().close();
+      thread.start();
+      // A wait in DescriptorRetry may precede the table, so it must not end the shortage.
+      thread.join(TimeUnit.SECONDS.toMillis(30));
+      for (FileInputStream stream : streams) {
+        stream.close();
+      }
+      task.get();
     }
   }
 
