@@ -163,3 +163,7 @@ Question for 9 servers and 12 small client machines: where does the first quarte
 
 Questions for 115 machines: do the fixes for catch-ups, false overloads and needless elections keep the limits through each fault and its end? What does leaving a host by its steal gain, if half of the groups use it at a time?
 And what breaks first at twice the rate, with twice the sessions, at a skew of 0.99, on cold nodes, and when a zone returns? Only the full scale has the hottest keys and the slowest hosts.
+
+## The fifth table
+
+Question for 115 machines: what does the last build reach for 180 s, with its limit on collections? And do the faults cost anything with the 25 asynchronous sessions of the first table? Their runs with blocking sessions were saturated without a fault.
