@@ -59,5 +59,6 @@ The path with `RLIMIT_RTPRIO` instead of the capability was not run, because the
 
 ## On separate machines
 
-**No gain is shown there.** On nine quiet servers, three alternating pairs showed neither a gain nor a loss. At full scale, leaders' loops waited 0.05 instead of 0.16 cores, but the tunnels' threads 2.3 instead of 0.6.
+On 90 servers, [alternating windows of one run](time-budget.md#the-gain-of-each-change) showed a median that is 1.2 ms lower, in ten of ten pairs, so the policy stays.
+Earlier runs had shown no gain. On nine quiet servers, three alternating pairs showed neither a gain nor a loss. At full scale, leaders' loops waited 0.05 instead of 0.16 cores, but the tunnels' threads 2.3 instead of 0.6.
 The hosts withheld 65 cores in that run, so the policy's share in the latter is unknown.

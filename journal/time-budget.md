@@ -142,7 +142,7 @@ So the two tables compare hosts more than builds. 149,917 requests a second comm
 Leaders changed 669 times: 328 transfers were for health, 137 for speed and 56 for saturation. The end-to-end p99 exceeded 1 s in two periods of 14 and 25 s. Most refusals named an overloaded replication or loop of nodes 3, 5, 7 and 74.
 Both periods followed a transfer for speed to a stalling host, a [fault of the new rule](machine-speed.md#a-fast-cpu-on-a-stalling-host).
 
-## What stands in the way
+## What stood in the way after the second table
 
 | Obstacle | Measurement |
 |---|---|
@@ -152,18 +152,140 @@ Both periods followed a transfer for speed to a stalling host, a [fault of the n
 | A transfer to a cold node costs its own tail | The search for a leader is 27% of the slowest commits on busy hosts, and 4% on quiet ones |
 | One key commits once per whole transaction | 29 a second on quiet hosts, and 13 on busy ones, against 70 offered. The one design that shortened it [broke real-time order](contended-handover.md) as first built |
 
-## The third table
+## The runs of 0.4.0
 
-Question for 115 machines: where is the time of the slowest 1% on the code with the correctness fixes of 0.4.0, also in the 20 s after each fault? And what do real-time threads and the choice of leaders by speed gain, each by itself?
-A patched build switches those two by the wall clock, and logs the stages of sampled transactions with their time and node. Nine servers rehearse the commands first; they have neither the slowest of 30 leaders nor its packets.
+All have 90 servers, 25 client machines and the customer's profile, unless stated. A patch logs the stages of the sampled transactions with their time and node, and some builds have switches that follow the wall clock.
+Each machine records its counters every second. No finished run had a violation. **No cluster had quiet hosts,** so the runs compare hosts more than builds, and each gain below comes from switches within one run.
 
-Question for 9 servers and 12 small client machines: where does the first quarter of a second of a successor go? It needs the 2,000 sessions and the packets of a leader at full scale, but only three groups. A switch moves the leaders every 5 s.
+| Cluster | Question, written before its start |
+|---|---|
+| 9 servers | None: it rehearsed the commands. Its switch reached only the proxies, so its comparison is void |
+| A | Where is the time of the slowest 1%, also in the 20 s after each fault? What do real-time threads and the choice of leaders by speed gain? |
+| 9 servers, 12 clients | Where does the first quarter of a second of a successor go? It needs 2,000 sessions, but only three groups |
+| B | What does leaving a host by its steal gain? Do the fixes keep the limits through each fault, and what breaks first under more load? It was already overloaded by its hosts, and was given back after the first |
+| C | The other questions of B. Then: what do the collections of late votes cost? |
+| D | What does the last build reach? Do the faults cost anything with asynchronous sessions? |
 
-## The fourth table
+| Run | Build | Probe's p99 before; after, ms | Cores withheld from the probe | Commit p50 / p99, ms | End-to-end p99, ms | Aborts | Failures |
+|---|---|---|---|---|---|---|---|
+| A, 190 s, partly without real-time threads | `59f784d2` | 23, 19; 27, 26 | 23 to 35 | 19 / **73** | **231** | 0.8% | 0.006% |
+| A, 10 keys, faults of followers | The same | The same | | 20 to 35 / **55 to 406** in its periods | Up to **13,000** | | A client process [failed](bugs/watchdog-blamed-the-application.md) after 126 s |
+| B, 180 s | `7a8ebed4` | 42, 38; not run | 41 to 47 | 35 / **602** | **3,801** | **5.9%** | **0.28%** |
+| C, 30 s | `46197901` | 25, 32; 63, 41 | 33 to 65 | 21 / **73** | **199** | 0.9% | 0.007% |
+| C, 10 keys, six faults, 200 s | The same | The same | | 45 / **553** | **5,800** | **8.3%** | **1.0%** |
+| **D, 180 s** | `2cc0b845` | 19, 58; 66, 61 | 24 to 45 | 19 / **80** | **224** | 0.9% | 0.006% |
+| D, 25 asynchronous sessions with hints, 10 keys, six faults, 225 s | The same | 66, 61; 44, 46 | 35 to 45 | 25 / **99** | **614** | 0.4% | 0.04% |
 
-Questions for 115 machines: do the fixes for catch-ups, false overloads and needless elections keep the limits through each fault and its end? What does leaving a host by its steal gain, if half of the groups use it at a time?
-And what breaks first at twice the rate, with twice the sessions, at a skew of 0.99, on cold nodes, and when a zone returns? Only the full scale has the hottest keys and the slowest hosts.
+## The third and the last table
 
-## The fifth table
+The limit is the median of the probe's four samples. D's commit p99 is 1.35 times its floor, but that floor is uncertain: its samples differ by a factor of three.
 
-Question for 115 machines: what does the last build reach for 180 s, with its limit on collections? And do the faults cost anything with the 25 asynchronous sessions of the first table? Their runs with blocking sessions were saturated without a fault.
+| Request, ms | Median | p90 | p99 | p99.9 | Limit: median, p99 | Times the limit |
+|---|---|---|---|---|---|---|
+| Commit, A | 18.7 | 31.0 | 73 | 174 | 8.9, 24.5 | 2.1, 3.0 |
+| Commit, D | 19.2 | 30.7 | 80 | 152 | 10.7, 59.3 | 1.8, 1.35 |
+| End to end, A | 38.7 | 70.1 | 231 | 2,081 | 18.3, 48.1 | 2.1, 4.8 |
+| End to end, D | 39.9 | 70.1 | 224 | 2,310 | 21.3, 117 | 1.9, 1.9 |
+
+| Stage, mean ms: A; D | Typical commit | Slowest 1% of commits | Slowest 1%, end to end |
+|---|---|---|---|
+| Waiting to share a packet | 4.7; 4.8 | 18.1; 20.0 | 37; 40 |
+| Waiting for the replication round | 1.2; 1.1 | 4.4; 3.4 | 7; 6 |
+| Between the session and its proxy | 0.9; 0.8 | 12.6; **19.6** | 19; 28 |
+| Between the proxy and the leader | 5.3; 5.4 | **35.9; 42.1** | 59; 68 |
+| Replication | 5.1; 5.4 | **21.8**; 14.9 | 35; 31 |
+| Waiting for the leader's thread | 1.4; 1.4 | 7.6; 5.2 | 23; 27 |
+| Waiting for another transaction's key | 0; 0 | 0.8; 0.2 | **576; 626** |
+| Searching for a leader, and its change | 0; 0 | 10.9; 5.1 | 40; 24 |
+| Admission | 0; 0 | 0; 0 | 93; 19 |
+
+| Phase: A; D | Half of the machines | 90% | The last |
+|---|---|---|---|
+| A server listens, s | 15.0; 14.4 | 17.0; 16.6 | 19.9; 20.8 |
+| A client machine's commit p99, ms | 57; 54 | 103; 69 | 164; 167 |
+| Cores that a client machine lost to its host | 0.45; 0.51 | 2.1; 1.1 | 2.3; 3.8 |
+| A leader's loops in one second, cores | 0.80; 0.87 | 0.94; 1.09 | 1.45; 1.61 |
+| Cores that a leader lost in one second | 0.07; 0.07 | 0.40; 0.26 | 1.58; 1.15 |
+
+The next rows are means over the 90% of each role's seconds with the most idle time.
+
+| Share of the machine's CPU time: A; D | Leaders | Followers | Client machines |
+|---|---|---|---|
+| Computing | 25; 27% | 10; 10% | 25; 25% |
+| Sending | 20; 19% | 6; 6% | 12; 12% |
+| Idle with disk I/O outstanding | 2; 2% | 3; 3% | 0 |
+| Withheld by the host | 3; 2% | 3; 3% | 5; 5% |
+| Idle | 50; 48% | 79; 78% | 60; 60% |
+| *Runnable but waiting for a core:* the product's threads; the tunnel's and the kernel's, in cores, in D | 0.09; 1.82 | 0.01; 0.15 | 0.32; 0.73 |
+| Packets a second | 13,500; 12,400 | 1,300; 1,400 | 13,100; 13,200 |
+
+**The last ones were last because of their hosts.** In A, 2.8% of the commits took over 50 ms. Seconds in which a leader lost half a core or more had 40% of them, and three client machines that lost over two cores had a p99 above 100 ms.
+A leader left such a host only after 1 to 3 s. In D, the leaders' part is smaller and the clients' part larger.
+
+### The faults and their ends
+
+The last run of D. Followers stalled for 15 s, and leaders for 10 s; a leader's period includes the 20 s after that. The last column counts the commits above 50 ms whose last vote came from the faulty node's group, among all commits. An even share is a thirtieth of the column before it.
+
+| Period | Commit p50 / p99, ms | End-to-end p99, ms | Above 50 ms, % | From that group, % |
+|---|---|---|---|---|
+| 20 s without a fault | 23 / **73** | 226 | 4.3 | |
+| A follower is paused; the next 20 s | 25 / 77; 20 / 65 | 238; 176 | 9.0; 3.7 | 0.82; **1.16** |
+| A follower has 20 IOPS; the next 20 s | 23 / 75; 24 / 61 | 206; 162 | 6.4; 3.0 | 0.08; 0.01 |
+| A follower's link adds 100 ms; the next 20 s | 24 / 63; 24 / 64 | 189; 175 | 2.9; 4.3 | 0.37; 0.05 |
+| A leader is paused | 25 / 96 | 473 | 8.0 | **2.8** |
+| A leader's link adds 100 ms | 23 / 81 | 313 | 6.7 | 0.17 |
+| A leader is killed, and started after 1 s | 32 / 147 | 1,260 | 18.5 | **8.7** |
+
+The limits are missed without any fault. A follower's fault does not raise the p99 of the cluster, but the group of the paused one had a third of the slow commits after its return, which was not traced.
+The killed leader's group went to two machines that each lost half a core. The longest failover took 200 ms, against an aim of 150. A cut-off leader was not run.
+
+## The gain of each change
+
+| Change | Method | Result | Verdict |
+|---|---|---|---|
+| Real-time threads | A: ten pairs of 5 s | With them, the median was lower in 10 pairs, 18.4 against 19.6 ms. The p99 was 65 against 73, and lower in 6 pairs. The tunnel's threads waited 1.8 instead of 1.1 cores | Kept |
+| Transfers to a faster machine | A: each of 10 transfers | The successor needed clearly less CPU time in 3. Six of the transfers made 2,000 to 12,000 commits slow | [Deleted](machine-speed.md#no-transfer-for-speed-alone) |
+| CPU steal in a node's health | B: half of the groups at a time, exchanged every 45 s; 29 groups | Seconds in which a leader lost 0.8 cores: 21 against 75. Sampled commits that a group delayed by 30 ms: 20,600 against 44,200, of which one group had 15,800. Elections: 1 against 14. Saturations: 1 against 6. Transfers for health: 27 against 24 | Added |
+| At most 5 collections of late votes per shard and second | C: seven triples of 6 s; no limit, the limit, no collections | A leader's packets: 15,700, 12,600 and 11,000 a second. Its busy cores: 2.03, 1.89 and 1.76. With the limit, the commit p99 was lower in 7 of 7 triples, and the median in 5. The order of the variants was fixed | Added. Deleting the collections may be better: it had the lowest median in 4 triples and the fewest aborts, but a lower p99 in only 4 of 7 |
+| [Paced catch-ups](catch-up.md), [admission](admission-signals.md), elections | One machine and the simulator | In their own entries | Not separated at full scale |
+
+**Why the sleeping probe missed the steal.** It reported a mean delay of 0.3 ms on hosts that withheld 1.5 of 4 cores. Presumably a host runs a sleeping CPU at once, and preempts the busy ones.
+`SchedulingSampler` now also averages the steal of `/proc/stat` over 0.4 s. The earlier verdict, that [steal misses the slow machines](machine-speed.md), came from hosts without any.
+
+**Wrong guess: a transfer is slow because 2,000 sessions connect to the successor.** In A, most transfers made about 4,800 commits slow. On nine servers with leaders moving every 5 s, most transfers to a quiet host made under 300 slow.
+Those sessions had connected before, so this does not exclude the guess. But the costly transfers of A had a stalling source, a load near saturation, or no real-time threads, and two others were cheap.
+
+**How the collections were found.** In C, saturated leaders handled 20,000 to 25,000 packets a second. At a skew of 0.99, the kernel's counters of each socket showed that half of 18,000 went between servers.
+One node had counted 64,000 collections, of which 25,000 gave a decision, and 10,000 resolutions.
+
+## What breaks first
+
+One run each on C, whose probe had a p99 of 38 to 63 ms, before the limit on collections.
+
+| Load | Result | The first thing that breaks |
+|---|---|---|
+| 10 keys | See above. 2,215 changes of leader | Loops on slow hosts pass 90%, and their groups spread. Client machines then handle 16,000 instead of 13,000 packets a second, and the slowest ones collapse |
+| 300,000/s for 12 s | 204,000 to 216,000 commits/s, and 318 unknown outcomes in the run. The end-to-end p99 was above 2 s for the 8 s until the next fault | The sessions refuse most of the excess, and the leaders spread |
+| 4,000 sessions, 16 s | 25 / 86 ms, 246 ms end to end, 0.014% failures | Nothing |
+| A skew of 0.99, 12 s | 84,000 commits/s, 62% aborts, 40% failures. Requests that avoid overloaded keys: p99 9 s, 2% failures | The hottest keys refuse their writers, as they must. But the other requests wait too, and a client machine needs 5 instead of 3 cores |
+| All nodes killed and restarted, and the full rate after 6 s | 7,200 failures in the first 10 s, and an end-to-end p99 above 1 s for 3 s | Not traced. The run had no collapse until a stall of 864 ms, 70 s later |
+| A zone is killed 8 s after that burst, and started 3 s later | Commit p50 of 70 ms for 20 s, 0.5% failures, and a failover of up to 511 ms. 50 s later the median was still 38 instead of 30 ms | It overlaps the burst's backlog, so the two are not separated |
+| A host withholds 4.5 of a client machine's 8 cores (A, B) | Its background threads used 1.5 cores and its collector up to 1.6; its commits took over 1 s | The machine needs 3.3 cores, and does not shed the excess in time. Not repeated after the [bound on its timers](bugs/collapse-after-proxy-pause.md), except that C's slowest machines still had a p99 above 1 s |
+
+Three of them repeat on one machine, with `bench reservation --shards 12 --loops 2 --server-cpus 8-19 --keys 1000000 --blocking --proxy --no-hints` and these flags. One run each. The spreading and the zone have no such reproduction yet.
+
+| Flags | Result |
+|---|---|
+| `--client-cpus 20-22 --rate 8000 --burst-rate 16000 --burst-seconds 8 --sessions 106 --warmup-seconds 16 --seconds 27` | For 9 s after the burst, only 2,200 to 6,500 of 8,000 a second commit. 21 outcomes are unknown |
+| `--client-cpus 20-31 --rate 15000 --sessions 200 --skew 0.99 --round-trip-ms 4 --warmup-seconds 14 --seconds 10` | Requests that avoid overloaded keys have a p99 of 6 s |
+| `--client-cpus 20-31 --rate 20000 --sessions 266 --warmup-seconds 0 --seconds 15` | 52,000 requests are refused in the first 6 s, with cold clients too |
+
+## What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| Client machines on busy hosts. Nothing can move their work | In D, one machine lost 3.8 cores, and had a p99 of 167 ms. The probe needs 1.1 cores there, and the product with its load generator 2.7 |
+| Leaders on busy hosts | The quiet client machines of D still had a p99 of 53 ms. One node had 23% of the slowest commits |
+| A leader has little headroom | With 10 keys, slow hosts need 1.5 cores for two loops. A profile of the loops has no Java method above 2.4% |
+| The tunnels | Their threads wait for 1.8 cores of a leader that has 1.9 idle ones |
+| One key commits once per whole transaction | The slowest 1% end to end wait 0.6 s for intents |
