@@ -73,3 +73,8 @@ Most other classes ran with two offsets. These cases failed, and were neither tr
 - `SimulationTest.passesSeedsWithAnOverloadAndReachesShedding`: no seed reached one of its counters.
 
 So a change that alters every seed can be expected to break about three tests. Their limits hold for most seeds, and not for all. The module must run on the final commit.
+
+## A benchmark's test beside other builds
+
+At a load average of 40 to 90 from other work, `BenchWorkloadsTest.verifiesContendedReservationsThroughAGateway` once counted no commit in its 2 s, of 66 in all. On four otherwise idle cores, the same command committed 95 to 114 requests,
+and 94 to 125 with the build before, in three runs each. The test is unchanged.

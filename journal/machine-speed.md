@@ -108,14 +108,14 @@ Two runs on a machine that lost a third to a half of its CPU time to steal misse
 
 ## No transfer for speed alone
 
-On 90 servers, `59f784d2` made ten transfers of a group for speed. The machines' busy cores before and after, as leaders of the same group, were:
+On 90 servers, the first eleven transfers of a group for speed by `59f784d2` were examined; the message of the deleting commit overlooks one. The machines' busy cores before and after, as leaders of the same group, were:
 
 | Result | Source; successor |
 |---|---|
-| Faster | 2.6; 1.9, 2.3; 1.2 and 2.2; 1.6 |
+| Faster | 2.6; 1.9, 2.3; 1.2, 1.3; 0.6 and 2.2; 1.6 |
 | No faster | 2.6; 2.7, 2.6; 2.8, 2.7; 2.7, 2.5; 2.6, 2.2; 2.2, 2.9; 3.0 and 1.9; 2.3 |
 
-The last source lost a core to its host, which the health now sees. A transfer cost up to 360 sampled commits above 50 ms, where a leader without steal had 2 to 4 a second. So the criterion is deleted, with its tests.
+The last source lost a core to its host, which the health now sees. A transfer cost up to 450 sampled commits above 50 ms, where a leader without steal had 2 to 4 a second. So the criterion is deleted, with its tests.
 
 The cost of a wake-up remains for one case: a saturated node that is 30% slower than another keeps no share, and does not keep its group spread.
 **Deleting that too failed.** A replacement let another node have the next trial after a saturation. But a machine that is three times slower stays saturated with a third of the shards, and 2 of 3 seeds of `staysGatheredAfterLeavingSaturatedMachine` failed.

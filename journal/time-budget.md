@@ -244,9 +244,9 @@ The killed leader's group went to two machines that each lost half a core. The l
 | Change | Method | Result | Verdict |
 |---|---|---|---|
 | Real-time threads | A: ten pairs of 5 s | With them, the median was lower in 10 pairs, 18.4 against 19.6 ms. The p99 was 65 against 73, and lower in 6 pairs. The tunnel's threads waited 1.8 instead of 1.1 cores | Kept |
-| Transfers to a faster machine | A: each of 10 transfers | The successor needed clearly less CPU time in 3. Six of the transfers made 2,000 to 12,000 commits slow | [Deleted](machine-speed.md#no-transfer-for-speed-alone) |
+| Transfers to a faster machine | A: each of the first 11 transfers | The successor needed clearly less CPU time in 4, whose sources had few slow commits anyway. Most transfers made 2,000 to 14,000 commits slow | [Deleted](machine-speed.md#no-transfer-for-speed-alone) |
 | CPU steal in a node's health | B: half of the groups at a time, exchanged every 45 s; 29 groups | Seconds in which a leader lost 0.8 cores: 21 against 75. Sampled commits that a group delayed by 30 ms: 20,600 against 44,200, of which one group had 15,800. Elections: 1 against 14. Saturations: 1 against 6. Transfers for health: 27 against 24 | Added |
-| At most 5 collections of late votes per shard and second | C: seven triples of 6 s; no limit, the limit, no collections | A leader's packets: 15,700, 12,600 and 11,000 a second. Its busy cores: 2.03, 1.89 and 1.76. With the limit, the commit p99 was lower in 7 of 7 triples, and the median in 5. The order of the variants was fixed | Added. Deleting the collections may be better: it had the lowest median in 4 triples and the fewest aborts, but a lower p99 in only 4 of 7 |
+| At most 5 collections of late votes per shard and second | C: seven triples of 6 s; no limit, the limit, no collections | A leader's packets: 15,700, 12,600 and 11,000 a second. Its busy cores: 2.03, 1.89 and 1.76. With the limit, the commit p99 was lower in 7 of 7 triples, and the median in 5. The order of the variants was fixed | Added. Deleting the collections may be better: it had the lowest median in 3 triples and the fewest aborts, but a lower p99 in only 4 of 7 |
 | [Paced catch-ups](catch-up.md), [admission](admission-signals.md), elections | One machine and the simulator | In their own entries | Not separated at full scale |
 
 **Why the sleeping probe missed the steal.** It reported a mean delay of 0.3 ms on hosts that withheld 1.5 of 4 cores. Presumably a host runs a sleeping CPU at once, and preempts the busy ones.
