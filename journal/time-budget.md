@@ -258,6 +258,26 @@ Those sessions had connected before, so this does not exclude the guess. But the
 **How the collections were found.** In C, saturated leaders handled 20,000 to 25,000 packets a second. At a skew of 0.99, the kernel's counters of each socket showed that half of 18,000 went between servers.
 One node had counted 64,000 collections, of which 25,000 gave a decision, and 10,000 resolutions.
 
+## CPU per commit on one machine
+
+```sh
+bin/intervalkv bench reservation --nodes 3 --shards 15 --keys 4000000 --server-cpus 0-15 --client-cpus 16-31 --rate 30000 \
+  --sessions 400 --blocking --proxy --no-hints --warmup-seconds 24 --seconds 45
+```
+
+Each pair of rows alternated on a machine of its own, without a violation. Only the last pair had failures: 7 to 12% in the four runs whose virtual CPUs waited over 250 s for their host.
+
+| Build | Server, µs | Client, µs | Commit p99, ms | End-to-end p99, ms |
+|---|---|---|---|---|
+| `a048fa77` | 167, 140, 156 | 217, 205, 212 | 17.8, 16.2, 16.3 | 60, 52, 54 |
+| `67339a0a` | **177, 178, 191** | 202, 204, 221 | 15.7, 16.0, 17.3 | 48, 50, 55 |
+| `59f784d2` | 194, 189, 190 | 215, 215, 212 | 18.3, 17.2, 17.2 | 57, 53, 54 |
+| `67339a0a` | 190, 181, 190 | 218, 211, 218 | 17.5, 16.2, 17.4 | 55, 50, 55 |
+| `a048fa77` | 180, 208, 245 | 228, 267, 290 | 19, 203, 204 | 61, 2,359, 3,064 |
+| `50110813` | 192, 247, 244 | 220, 295, 295 | 18, 475, 504 | 55, 5,603, 7,864 |
+
+**A commit costs the servers 14% more than in 0.3.0,** by the medians. All of that precedes `59f784d2`, and was not traced to a change. In the four disturbed runs, the newer build also had about twice the p99.
+
 ## What breaks first
 
 One run each on C, whose probe had a p99 of 38 to 63 ms, before the limit on collections.
