@@ -103,7 +103,10 @@ abstract class StoreContract extends ClusterFixture {
     try (ObjectStore store = openStore()) {
       assertThat(store.listObjects().keySet())
           .hasSizeGreaterThan(4)
-          .allMatch(name -> SegmentNames.isSegmentName(name) || name.equals(Manifest.OBJECT_NAME));
+          .allMatch(
+              name ->
+                  (SegmentNames.isSegmentName(name) && name.contains("rows-"))
+                      || name.equals(Manifest.OBJECT_NAME));
     }
 
     try (EmbeddedCluster target = EmbeddedCluster.start(1, 2);
