@@ -143,3 +143,12 @@ A review of `678d0f45` had six scripts for large data. Each ran once on a busy m
 | Small rows beside updates of 1 MiB | Compactions wrote 3.5 times the flushes; the limit is 4 |
 | An idempotency key on each transaction at the peak | **Missed:** 93 bytes per commit, or 1.2 TB per replica and day, against an aim of 0.5 TB. The aim allows 38 bytes, of which [such a commit without a key](idempotency-rows.md#measurements) takes 27 |
 | A node is replaced beside reservations and updates | No failure, and no slow second after the first snapshot. In the 11 s before it, 11 elections occurred and the commit p99 reached 0.9 s; the new node probably started on the same cores then, but that was not traced |
+
+## A second run, with two cores per server
+
+| Cluster | Question |
+|---|---|
+| 9 servers, 5 GB | Do the commands work on `38867064`? |
+| 420 servers with 2 cores, 2 TB | After the fixes of repairs and memory bounds, does the cluster hold 2 TB, serve 20,000 reservations a second beside documents while a lost machine is rebuilt, and return every document? Is the stall in every minute gone? |
+
+The disks set the count of servers. The tunnels took three quarters of a single core, so the servers now have two.
