@@ -65,11 +65,7 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
     }
   }
 
-  /**
-   * Reports that the request waits for an election. That is no delay of the loop's log.
-   *
-   * @return false as for {@link #tryMarkBlocked}
-   */
+  @Override
   public boolean tryMarkLeaderless() {
     if (isSmallPrepare) {
       isSmallPrepare = false;

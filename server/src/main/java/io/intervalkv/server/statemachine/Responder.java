@@ -54,6 +54,15 @@ public interface Responder {
   }
 
   /**
+   * Reports that the request waits for a leader, which is no delay of the loop's log.
+   *
+   * @return false as for {@link #tryMarkBlocked}
+   */
+  default boolean tryMarkLeaderless() {
+    return true;
+  }
+
+  /**
    * Reports that the request is in the queue of an intent, and so is no load on the loop or its
    * log. That lasts until the end of {@link Phase#INTENT_WAIT}.
    */
