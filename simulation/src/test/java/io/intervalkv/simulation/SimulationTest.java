@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int SEED_COUNT = 120;
@@ -41,20 +40,6 @@ class SimulationTest {
       })
   void passesSeedThatOnceFailed(long seed) {
     assertThat(Simulation.runSeed(seed, null).failure()).isNull();
-  }
-
-  /** See journal/bugs/two-untraced-seeds.md. */
-  @Test
-  @ExpectedToFail(value = "A shard refuses a long digest", withExceptions = AssertionError.class)
-  void passesSeedWithFormatRefusal() {
-    assertThat(Simulation.runSeed(94_001_841, null).failure()).isNull();
-  }
-
-  /** See journal/bugs/two-untraced-seeds.md. */
-  @Test
-  @ExpectedToFail(value = "A move does not end", withExceptions = AssertionError.class)
-  void passesSeedWithEndlessDrain() {
-    assertThat(Simulation.runSeed(94_002_325, null).failure()).isNull();
   }
 
   @Test

@@ -233,6 +233,29 @@ class SlowRepairTest {
     return partition;
   }
 
+  /** The incomplete replica cannot campaign by itself, and alone knows the term of the history. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivesTheLossOfAConfirmedLeader(boolean isFormatOld) {
+    startRepair(isFormatOld ? Releases.OLD : Releases.DEFAULT);
+    writeValue(VALUE);
+    advanceSeconds(1);
+    Partition partition = isolateNode(absent);
+    complete.kill();
+    complete.start();
+    cluster.waitUntil("the wait for a confirmation", complete::isConfirmationRequired);
+    advanceSeconds(1);
+    complete.confirmDiskAcceptingDataLoss();
+    cluster.waitUntil("a leader", () -> hasRole(complete, ReplicaStatus.Role.LEADER));
+    advanceSeconds(1);
+
+    complete.kill();
+    advanceSeconds(1);
+    cluster.getNetwork().removePartition(partition);
+
+    assertRecoveryWithout(complete);
+  }
+
   private void assertRecoveryWithout(SimulatedNode lost) {
     assertThat(hasRole(incomplete, ReplicaStatus.Role.REPAIRING)).isTrue();
     lost.wipeDisk();

@@ -155,7 +155,8 @@ final class ReplicaMover {
   boolean isFromDiscardedHistory(RaftMessage message) {
     return HistoryNumbers.getHistoryNumber(message.term())
             < HistoryNumbers.getHistoryNumber(raft.getTerm())
-        && raft.getLeaderId() != Endpoints.NONE;
+        // A member that cannot campaign never forgets the id of a silent leader.
+        && (raft.getLeaderId() == raft.getMemberId() || raft.getLeaderCommitIndex() > 0);
   }
 
   /**

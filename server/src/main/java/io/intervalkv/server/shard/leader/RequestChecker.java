@@ -208,7 +208,8 @@ final class RequestChecker {
                 format.checkFeature(
                     "a value with an expiry or a long digest", FormatRange.VERSION_7);
             if (refusal != null) {
-              return createInvalid(refusal);
+              // A client sends this only with a map of version 7, which this node may still lack.
+              return new Reply.Failure(ErrorCode.NOT_READY, refusal);
             }
             log.raiseFormatVersion(format.activeVersion());
           }
