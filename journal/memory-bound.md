@@ -38,5 +38,7 @@ The disk had no space for three replicas of 10 GiB. The first two runs passed, b
 A node that was stopped after 1,562 MiB of aborted votes in 12 s started again within its heap.
 
 With [index pages](bugs/log-index-exhausted-heap.md), the index stayed at about 6 MiB while one member was down, another was repaired, and 1.26 million transactions committed in 22 shards.
-At `--snapshot-mib-per-second 1`, neither the repair nor the third member's catch-up had ended 400 s after its return; that was not traced.
+At `--snapshot-mib-per-second 1`, neither the repair nor the third member's catch-up had ended 400 s after its return.
+A simulation of that case, with 22 shards at 128 KiB/s, found no stall. The only complete member sent 24 MiB of rows and 24 MiB of entries in 180 s, which is its loop's limit of twice the rate.
+154 steps timed out while they waited for their turn, but no row was sent twice. So 400 s allow at most 800 MiB for both, and 100 MiB on a busy loop. The real run's bytes were not recorded, and it was not repeated.
 In a second run with 0.73 million, all nodes restarted with the default rate, and were healthy within a minute, with equal replicas.

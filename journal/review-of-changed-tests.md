@@ -144,3 +144,17 @@ six new cases of `RestartDuringOutageTest`, all 12 jumps of `ClusterTimeTest`, a
 | An overloaded gateway, reworded | Its recovery is. Its goodput in the burst was lower than before in one run, and `StreamLimiter` has no measurement |
 
 The hints of memtable inserts used to [corrupt range deletions](https://github.com/facebook/rocksdb/pull/12558), which the product uses. That fix is from 2024, and precedes RocksDB 11.8.1.
+
+## Seven files, from `59f784d2` to `38867064`
+
+A model that wrote none of these changes read their diffs and the product code that they test.
+
+| Test or tool | Verdict | Evidence or correction |
+|---|---|---|
+| `TransferCommandsTest` | Weaker; restored | It removed any prefix from the names, so it accepted segments of another backup, or without a prefix. It now requires the manifest's prefix |
+| `StalledGroupTest` | Weaker; restored | Its cache returned null instead of failing for a flushed entry, and the former cases ran with an index of 1 instead of 64 MiB. All cases pass with the former cache |
+| `RaftMessageCodecTest` | Weaker; restored | Its cases moved from format 6 to 7, so no test had each flag of the released format by itself. It now has both formats |
+| `RealTimeSchedulerTest` | Stricter | The idle time and the steal are unchanged. The new busy time of 45 ms is the mean of 4 and 5 ticks |
+| `PeerFrameTest` | As strict | The new flag is false, as format 6 requires. `RaftMessageCodecTest` sets it |
+| `BackupFiles` | As strict | It reads only the names that the manifest's prefix gives. Byte counts, row counts and checksums are still compared |
+| `SimulatedEventLoop` | As strict | With the default of no preemption, the CPU time is the former one. The simulator reports no steal, so no seed reaches the rule that leaves a host for it; only `SchedulingSamplerTest` has its input |

@@ -14,4 +14,4 @@ The last one also ended its process.
 **Limit.** Another thread can take the descriptor first. [Reads and compactions](read-without-a-descriptor.md) were fixed later.
 
 **Open.** Another independent tester began a shortage while a flush wrote its table. RocksDB reopens the finished table to verify it, so the node restarted, and exited if the shortage still lasted.
-The expected failure `finishesAFlushWhoseTableTakesTheLastDescriptor` shows the same gap without a race: its flush fails to open a blob file. It does not cover the exit.
+The expected failure `finishesAFlushWhoseTableTakesTheLastDescriptor` shows the same gap without a race: its flush fails to open a blob file. [The exit](restart-without-descriptors.md) is fixed.

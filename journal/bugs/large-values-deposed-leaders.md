@@ -12,3 +12,9 @@ The probe allowed time for large entries, but its estimate of them fell at 25 MB
 **Cost.** A leader whose link is throttled while it replicates large values is replaced up to 0.5 s per MB later.
 
 **Open.** In the failing runs, a transfer on such a saturated link left its shard without a serving leader for seconds, because it waits behind the entries of other shards.
+A drain reproduces that, with gaps of 0.7 to 1.5 s in three seeds, while each commit takes 0.7 s. `TimeoutNow` must follow the shard's entries, and so waits in a queue of 2 MiB.
+The followers time out after 65 ms and elect a leader, whose first entry waits in its own queue. A transfer that has not sent all entries in two election timeouts expires, and is repeated.
+The expected failure is `transfersALeadershipQuicklyOverASaturatedLink`. No fix was built:
+
+- Delaying transfers while the link is saturated would also prevent the spreading that relieves it.
+- `TimeoutNow` on the control connection would not suffice: after a kill, which needs none, the gap is 0.6 to 2.6 s too. The replication connection needs a queue per shard.

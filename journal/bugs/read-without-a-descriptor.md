@@ -19,6 +19,6 @@ Otherwise the whole read of the request starts again. A compaction that could no
 An independent tester checked reads and scans during shortages, and found no violation in 24,682 commits.
 
 **Open.** The same tester showed in 2 of 2 runs that a shortage which begins during a flush restarts the node, because RocksDB reopens the finished table without a callback.
-If the shortage still lasts, the restart cannot create its listener, and the process exits with 3. No fix was tried, and no test shows it: the limit must fall while one table is being written.
+The process then exited, [which is fixed](restart-without-descriptors.md).
 
 **Limit.** The node also restarts if a shortage lasts a minute, or if a background read without a snapshot meets a write and a shortage within one cursor's lifetime.

@@ -10,7 +10,9 @@ import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotTooOldException;
+import io.intervalkv.client.Transaction;
 import io.intervalkv.localcluster.LocalClusterSettings;
+import io.intervalkv.protocol.Key;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -131,6 +134,41 @@ class EnvironmentFaultTest {
     assertThat(directory.resolve("log")).content().doesNotContain("Too many open files");
   }
 
+  /** The limit on the file size causes a disk error, as does a flush without a descriptor. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 300})
+  void restartsTheNodeOnlyAfterAShortageOfDescriptors(int maxFileCount) throws Exception {
+    Path log = directory.resolve("log");
+    Process node = startProcess(createNode("node", address), log);
+    initializeCluster(address, "");
+    Database database =
+        Database.connect(
+            address, DatabaseOptions.DEFAULT.withTimeout(TIMEOUT).withConnectTimeout(TIMEOUT));
+    sessions.add(database);
+    Key key = Key.of("key");
+    byte[] value = new byte[100_000];
+    new SplittableRandom(1).nextBytes(value);
+    database.runTransaction(
+        transaction -> {
+          transaction.put(key, value);
+          return true;
+        });
+
+    // The write-ahead log is longer than this limit, and the node's output is shorter.
+    setLimits(node, "--nofile=" + maxFileCount + ":", "--fsize=50000:");
+    Transaction transaction = database.beginTransaction();
+    transaction.put(Key.of("other"), value);
+    var _ = transaction.commitAsync();
+    waitUntil(TIMEOUT, () -> Files.readString(log).contains("The node has stopped after"));
+    waitUntil(
+        TIMEOUT,
+        () -> !node.isAlive() || Files.readString(log).contains("waits for file descriptors"));
+    assertThat(node.isAlive()).as(Files.readString(log)).isTrue();
+
+    setLimits(node, "--nofile=1024:", "--fsize=unlimited:");
+    assertThat(database.beginTransaction().get(key)).contains(value);
+  }
+
   @Test
   void reachesAMovedNodeFromAnApplicationThatCachesNamesForever() throws Exception {
     Path hostsFile = directory.resolve("hosts");
@@ -176,6 +214,12 @@ class EnvironmentFaultTest {
         waitUntil(TIMEOUT, () -> database.getClusterStatus().isHealthy());
       }
     }
+  }
+
+  private static void setLimits(Process process, String... limits) {
+    ProcessBuilder builder = new ProcessBuilder("prlimit", "--pid=" + process.pid());
+    builder.command().addAll(List.of(limits));
+    Commands.runProcess(builder).assertSuccess();
   }
 
   private void openManySessions() {

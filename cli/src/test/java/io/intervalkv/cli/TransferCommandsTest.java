@@ -31,9 +31,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -104,11 +104,10 @@ class TransferCommandsTest {
     runSuccessfully(source, "backup", directory, "--resume");
     writeRow(source, lateKey, null);
     runCommand(source, "backup", directory).assertError(ExitCode.FAILURE, "complete backup");
-    assertThat(
-            Stream.of(directory.toFile().list())
-                .map(name -> name.replaceFirst("^[0-9a-f]{16}-", "")))
-        .contains("manifest.json", "rows-00000.bin", "rows-00001.bin")
-        .allMatch(name -> name.matches("manifest.json|rows-0000[01](-\\d{13})?.bin"));
+    String prefix = readSegmentPrefix(directory);
+    assertThat(directory.toFile().list())
+        .contains("manifest.json", prefix + "rows-00000.bin", prefix + "rows-00001.bin")
+        .allMatch(name -> name.matches("manifest.json|" + prefix + "rows-0000[01](-\\d{13})?.bin"));
     assertThat(runSuccessfully(source, "restore", directory, "--verify-only"))
         .startsWith("VALID row_count=" + (ROWS.size() + 1));
 
@@ -177,7 +176,7 @@ class TransferCommandsTest {
   void writesNothingFromDamagedInput() throws Exception {
     Path backup = directory.resolve("backup");
     runSuccessfully(source, "backup", backup);
-    Path segment = TransferFixture.findSegment(backup, "rows-00001.bin").orElseThrow();
+    Path segment = backup.resolve(readSegmentPrefix(backup) + "rows-00001.bin");
     byte[] bytes = Files.readAllBytes(segment);
     bytes[bytes.length - 10] ^= 1;
     Files.write(segment, bytes);
@@ -300,5 +299,12 @@ class TransferCommandsTest {
             return true;
           });
     }
+  }
+
+  private static String readSegmentPrefix(Path backup) throws IOException {
+    String manifest = Files.readString(backup.resolve("manifest.json"));
+    Matcher matcher = Pattern.compile("\"segment_prefix\": \"([0-9a-f]{16}-)\"").matcher(manifest);
+    assertThat(matcher.find()).as(manifest).isTrue();
+    return matcher.group(1);
   }
 }

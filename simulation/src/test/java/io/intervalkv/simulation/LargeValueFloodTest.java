@@ -9,6 +9,7 @@ import io.intervalkv.simulation.OpenLoad.Phase;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
 import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
+import io.intervalkv.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,6 +104,25 @@ class LargeValueFloodTest {
         .isLessThan(2 * 300 * 4);
     assertThat(IntStream.of(commitCounts).sum() - commitCount).isGreaterThan(80);
     assertThat(errors).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A transfer and the successor's first entry wait behind the entries of other shards",
+      withExceptions = AssertionError.class)
+  void transfersALeadershipQuicklyOverASaturatedLink() {
+    startCluster(1, /* idleSeconds= */ 0);
+    cluster.getNodes().forEach(node -> node.getMachine().setReplicationNanosPerByte(400));
+    new OpenLoad(cluster, Duration.ofMinutes(2), 10)
+        .startClosedLoop(300, 1, 300_000, new ArrayList<>());
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
+    SimulatedNode source = cluster.findLeader(1).orElseThrow();
+
+    var _ = source.drainLeaderships();
+    cluster.waitUntil("the transfer", () -> cluster.findLeader(1).isEmpty());
+    cluster.getScheduler().advanceTime(Duration.ofMillis(250));
+
+    assertThat(cluster.findLeader(1)).isPresent().get().isNotEqualTo(source);
   }
 
   private OpenLoad startSmallLoad(int seed, int idleSeconds) {

@@ -1,6 +1,7 @@
 package io.intervalkv.server.runtime;
 
 import io.intervalkv.server.formation.NodeStartupException;
+import io.intervalkv.storage.file.local.DescriptorRetry;
 import io.intervalkv.transport.netty.ConnectionLimits;
 import io.intervalkv.transport.netty.OpenFileLimit;
 
@@ -26,6 +27,14 @@ record DescriptorBudget(int fileCountPerEngine, ConnectionLimits connectionLimit
   static DescriptorBudget createForProcess(int loopCount, boolean hasTls) {
     return divideLimits(
         OpenFileLimit.getMaxCount(), Runtime.getRuntime().maxMemory(), loopCount, hasTls);
+  }
+
+  /**
+   * Returns whether the limit admits {@code loopCount} loops, and their start finds descriptors.
+   */
+  static boolean canStartLoops(int loopCount) {
+    return loopCount <= computeMaxLoopCount(OpenFileLimit.getMaxCount())
+        && DescriptorRetry.hasFreeDescriptors(LOOP_COUNT * loopCount);
   }
 
   static int computeMaxLoopCount(int maxFileCount) {

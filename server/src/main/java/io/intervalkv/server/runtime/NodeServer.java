@@ -15,6 +15,7 @@ import io.intervalkv.server.restart.AdmissionHistories;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
+import io.intervalkv.storage.file.local.DescriptorRetry;
 import io.intervalkv.transport.tls.TlsDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,8 +33,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A disk error closes the node and all of its files, so that no failed write or sync is repeated
  * on its descriptor. The server then refuses connections with the reason until the disk accepts
- * writes, and starts the node again. A node repairs damaged files itself, unless it has lost its
- * record. It also starts again after a {@link MachineRestoredException}.
+ * writes, and starts the node again, once it has file descriptors. A node repairs damaged files
+ * itself, unless it has lost its record. It also starts again after a {@link
+ * MachineRestoredException}.
  */
 public final class NodeServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
@@ -193,7 +195,7 @@ public final class NodeServer implements AutoCloseable {
         NodeRun currentRun = run;
         if (currentRun != null) {
           awaitRun(currentRun);
-        } else if (awaitWritableDisk()) {
+        } else {
           restartNode();
         }
       }
@@ -213,13 +215,36 @@ public final class NodeServer implements AutoCloseable {
     failure.ifPresent(this::recordFailure);
   }
 
-  private void restartNode() {
-    LOGGER.info("The disk accepts writes; restarting the node");
+  private void restartNode() throws InterruptedException {
     try {
-      startRun();
-    } catch (StorageIoException | CorruptStorageException exception) {
+      if (awaitDescriptors() && awaitWritableDisk() && awaitDescriptors()) {
+        LOGGER.info("The disk accepts writes; restarting the node");
+        startRun();
+      }
+    } catch (RuntimeException exception) {
+      if (!isTransient(exception) && !(exception instanceof CorruptStorageException)) {
+        throw exception;
+      }
       recordFailure(exception);
     }
+  }
+
+  private static boolean isTransient(Throwable failure) {
+    return failure instanceof StorageIoException || DescriptorRetry.hasShortageMessage(failure);
+  }
+
+  /** Returns false if the server was closed first. */
+  private boolean awaitDescriptors() throws InterruptedException {
+    int loopCount = Math.max(minLoopCount, DataDirectory.countLoopDirectories(directory.getPath()));
+    for (int probeCount = 1; !DescriptorBudget.canStartLoops(loopCount); probeCount++) {
+      if (probeCount == 1) {
+        LOGGER.error("The node waits for file descriptors; raise 'ulimit -n' or fs.file-max");
+      }
+      if (closeSignal.awaitStop(PROBE_INTERVAL)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Prepares a restart after a disk error. Any other error ends the server. */
@@ -251,7 +276,7 @@ public final class NodeServer implements AutoCloseable {
             failure);
       }
       isRebuildRequired = directory.findCluster().isEmpty();
-    } else if (!(failure instanceof StorageIoException)) {
+    } else if (!isTransient(failure)) {
       closeSignal.reportFailure(failure);
       return;
     }

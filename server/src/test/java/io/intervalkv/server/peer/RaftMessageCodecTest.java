@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
-import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.raft.Credential;
 import io.intervalkv.raft.LogEntry;
 import io.intervalkv.raft.LogPosition;
@@ -17,12 +16,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RaftMessageCodecTest {
   @ParameterizedTest
   @CsvSource({
-    "true,false,false,false",
-    "false,true,false,false",
-    "false,false,true,false",
-    "false,false,false,true"
+    "6,true,false,false,false",
+    "6,false,true,false,false",
+    "6,false,false,true,false",
+    "7,true,false,false,false",
+    "7,false,true,false,false",
+    "7,false,false,true,false",
+    "7,false,false,false,true"
   })
   void decodesEachFlagOfAHeartbeatResponse(
+      int formatVersion,
       boolean isStateComplete,
       boolean canRetainEntries,
       boolean isVoteFloorRaised,
@@ -37,9 +40,9 @@ class RaftMessageCodecTest {
             isVoteFloorRaised,
             isApplyLagging);
     Encodable frame = writer -> RaftMessageCodec.encodeMessage(message, writer);
-    byte[] bytes = frame.encodeToBytes(FormatRange.VERSION_7);
+    byte[] bytes = frame.encodeToBytes(formatVersion);
 
-    assertThat(RaftMessageCodec.decodeMessage(new BinaryReader(bytes, FormatRange.VERSION_7)))
+    assertThat(RaftMessageCodec.decodeMessage(new BinaryReader(bytes, formatVersion)))
         .isEqualTo(message);
   }
 

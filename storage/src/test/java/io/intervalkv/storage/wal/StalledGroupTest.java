@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two groups flush nothing, while a third one writes many times the retained bytes. */
 @ParameterizedClass(name = "maxIndexBytes={0}")
-@ValueSource(longs = {1 << 20, 256})
+@ValueSource(longs = {Long.MAX_VALUE, 256})
 class StalledGroupTest {
   private static final int ACTIVE_GROUP_ID = 9;
   private static final int PAYLOAD_BYTES = 200;
@@ -169,11 +169,7 @@ class StalledGroupTest {
     stalledEntries.forEach(
         (groupId, entries) ->
             log.getLogStore(groupId)
-                .setEntryCache(
-                    index ->
-                        index < entries.getFirst().index()
-                            ? null
-                            : entries.get((int) (index - entries.getFirst().index()))));
+                .setEntryCache(index -> entries.get((int) (index - entries.getFirst().index()))));
   }
 
   private void appendStalledEntry(int groupId) {

@@ -37,7 +37,7 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
   private final byte[] input = new byte[WireFormat.HANDSHAKE_BYTES + 1];
 
   private int inputBytes;
-  private boolean isRefused;
+  private boolean isFinished;
 
   /**
    * @param refusalLog receives the other side's address and the reason
@@ -59,7 +59,7 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf message)
       throws SSLPeerUnverifiedException, CertificateException {
-    if (isRefused) {
+    if (isFinished) {
       return;
     }
     int length = Math.min(message.readableBytes(), input.length - inputBytes);
@@ -104,10 +104,10 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
     }
     if (tlsFailure == null) {
       LOGGER.debug("The connection from {} failed during its handshake", peerName, error);
-    } else if (!isRefused) {
+    } else if (!isFinished) {
       refusalLog.accept(peerName, tlsFailure);
     }
-    isRefused = true;
+    isFinished = true;
     context.close();
   }
 
@@ -140,19 +140,24 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
     }
     timer.cancel(false);
     NettyEventLoop loop = LoopGroup.selectOwner(listener.loops());
-    channel.pipeline().remove(this);
+    isFinished = true;
+    // This handler stays until the socket replaces it, because a reset can arrive meanwhile.
     Sockets.moveChannel(
         channel,
         loop,
-        () ->
+        () -> {
+          if (channel.isActive()) {
+            channel.pipeline().remove(this);
             new AcceptedSocket(loop, peerName, request.handshake(), origin, listener)
-                .acceptChannel(channel, request.version()));
+                .acceptChannel(channel, request.version());
+          }
+        });
   }
 
   private void refuseConnection(ControlType type, String reason) {
     timer.cancel(false);
     refusalLog.accept(peerName, reason);
-    isRefused = true;
+    isFinished = true;
     WireFormat.closeGracefully(channel, WireFormat.encodeReason(type, reason));
   }
 }

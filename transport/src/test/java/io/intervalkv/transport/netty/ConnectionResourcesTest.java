@@ -5,16 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.codec.BinaryReader;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.transport.Acceptor;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.DefaultChannelPipeline;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Handler;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -125,6 +137,36 @@ class ConnectionResourcesTest {
       closeReasons.take();
     }
     exchangeFrame(APPLICATION);
+  }
+
+  /** Without an SLF4J provider, Netty logs to {@link Logger}. */
+  @Test
+  void logsNoWarningForAResetAfterTheHandshake() throws Exception {
+    startServer(ConnectionLimits.DEFAULT);
+    ByteArrayOutputStream warnings = new ByteArrayOutputStream();
+    Handler handler = new StreamHandler(warnings, new SimpleFormatter());
+    Logger logger = Logger.getLogger(DefaultChannelPipeline.class.getName());
+    logger.addHandler(handler);
+    // The loop then finds the handshake and the reset in one read event.
+    CompletableFuture.runAsync(this::sendHandshakeAndReset, loop::execute).get();
+    exchangeFrame(APPLICATION);
+    logger.removeHandler(handler);
+    handler.close();
+
+    assertThat(warnings.toString(StandardCharsets.UTF_8)).isEmpty();
+    assertThat(server.getSharedConnectionCount()).isEqualTo(1);
+  }
+
+  private void sendHandshakeAndReset() {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      socket.setSoLinger(true, 0);
+      socket
+          .getOutputStream()
+          .write(
+              ByteBufUtil.getBytes(WireFormat.encodeHandshake(APPLICATION, FormatRange.SUPPORTED)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private void exchangeFrame(Handshake handshake) throws IOException {

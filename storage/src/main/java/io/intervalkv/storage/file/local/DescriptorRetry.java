@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,14 +66,24 @@ public final class DescriptorRetry {
 
   /** Java exposes no errno, and its text depends on the locale, so a probe complements the text. */
   public static boolean isDescriptorShortage(Exception exception) {
-    if (String.valueOf(exception.getMessage()).contains(": Too many open files")) {
+    return hasShortageMessage(exception) || !hasFreeDescriptors(1);
+  }
+
+  /** Returns whether {@code error} or one of its causes has the text of EMFILE or ENFILE. */
+  public static boolean hasShortageMessage(Throwable error) {
+    return Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+        .anyMatch(cause -> String.valueOf(cause.getMessage()).contains(": Too many open files"));
+  }
+
+  /** Returns whether the process can open {@code count} further files at once. Reserves none. */
+  public static boolean hasFreeDescriptors(int count) {
+    if (count == 0) {
       return true;
     }
-    try {
-      new FileInputStream(NULL_DEVICE.toFile()).close();
-      return false;
+    try (FileInputStream _ = new FileInputStream(NULL_DEVICE.toFile())) {
+      return hasFreeDescriptors(count - 1);
     } catch (IOException _) {
-      return Files.isReadable(NULL_DEVICE);
+      return !Files.isReadable(NULL_DEVICE);
     }
   }
 }
