@@ -30,6 +30,10 @@ public final class Backup {
   /** After this time without a new segment, a machine copies the file of another one too. */
   private static final Duration TAKEOVER_DELAY = WorkerPool.TICK_INTERVAL.multipliedBy(15);
 
+  interface PlanFactory {
+    BackupPlan createPlan() throws IOException, InterruptedException;
+  }
+
   private final Database database;
   private final ObjectStore store;
   private final BackupPlan plan;
@@ -73,25 +77,35 @@ public final class Backup {
       Duration takeoverDelay,
       TransferSettings settings)
       throws IOException, InterruptedException {
-    return startBackup(database, store, pinDuration, () -> {}, settings)
-        .completeBackup(takeoverDelay);
+    return startBackup(database, store, pinDuration, settings).completeBackup(takeoverDelay);
+  }
+
+  static Backup startBackup(
+      Database database, ObjectStore store, Duration pinDuration, TransferSettings settings)
+      throws IOException, InterruptedException {
+    return startBackup(
+        database,
+        store,
+        pinDuration,
+        () -> BackupPlan.createPlan(database, store, pinDuration, settings),
+        settings);
   }
 
   /**
    * Pins a snapshot, or opens that of the store's incomplete backup.
    *
-   * @param prePinTask runs before a new pin, once the store is known to be empty
+   * @param planFactory runs only once the store is known to be empty
    */
   static Backup startBackup(
       Database database,
       ObjectStore store,
       Duration pinDuration,
-      WorkerPool.Task prePinTask,
+      PlanFactory planFactory,
       TransferSettings settings)
       throws IOException, InterruptedException {
     BackupPlan plan =
         settings.machine().isCoordinator()
-            ? selectPlan(database, store, pinDuration, prePinTask, settings)
+            ? selectPlan(store, planFactory, settings)
             : joinPlan(database, store, settings);
     return new Backup(database, store, plan, pinDuration, settings);
   }
@@ -202,11 +216,7 @@ public final class Backup {
   }
 
   private static BackupPlan selectPlan(
-      Database database,
-      ObjectStore store,
-      Duration pinDuration,
-      WorkerPool.Task prePinTask,
-      TransferSettings settings)
+      ObjectStore store, PlanFactory planFactory, TransferSettings settings)
       throws IOException, InterruptedException {
     Set<String> names = store.listObjects().keySet();
     Optional<BackupPlan> plan = BackupPlan.findPlan(store);
@@ -231,8 +241,7 @@ public final class Backup {
                   ? " has an incomplete backup that cannot be continued; discard it with --abandon"
                   : " is not empty"));
     }
-    prePinTask.runTask();
-    return BackupPlan.createPlan(database, store, pinDuration, settings);
+    return planFactory.createPlan();
   }
 
   /** Without {@code --resume}, refuses the plan of an earlier run, whose snapshot is outdated. */

@@ -51,12 +51,25 @@ record BackupPlan(String snapshotToken, @Nullable String segmentPrefix, List<Str
     return JsonFiles.findObject(store, OBJECT_NAME, BackupPlan.class);
   }
 
+  /** Until the finalization, the release to which the cluster can return must read its backups. */
+  static BackupPlan createPlan(
+      Database database, ObjectStore store, Duration pinDuration, TransferSettings settings)
+      throws IOException, InterruptedException {
+    boolean isFinalized =
+        database.getClusterMap().getFormat().activeVersion() >= FormatRange.VERSION_7;
+    return createPlan(database, store, pinDuration, /* hasPrefix= */ isFinalized, settings);
+  }
+
   /**
    * Pins a snapshot, and stores its plan before any segment exists. With {@code --resume}, returns
    * the plan of another process that was faster.
    */
   static BackupPlan createPlan(
-      Database database, ObjectStore store, Duration pinDuration, TransferSettings settings)
+      Database database,
+      ObjectStore store,
+      Duration pinDuration,
+      boolean hasPrefix,
+      TransferSettings settings)
       throws IOException, InterruptedException {
     PinnedSnapshot snapshot =
         SnapshotPins.pinSnapshot(
@@ -66,9 +79,6 @@ record BackupPlan(String snapshotToken, @Nullable String segmentPrefix, List<Str
                     formatPinRecordName(pin.pinId()), JsonFiles.encodeDocument(pin)),
             pinDuration,
             settings);
-    // Until the finalization, the release to which the cluster can return must read its backups.
-    boolean hasPrefix =
-        database.getClusterMap().getFormat().activeVersion() >= FormatRange.VERSION_7;
     BackupPlan plan =
         new BackupPlan(
             snapshot.getToken().toString(),

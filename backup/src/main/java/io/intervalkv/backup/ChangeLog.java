@@ -11,10 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -101,32 +98,13 @@ final class ChangeLog {
     this.segmentNames = segmentNames;
   }
 
-  /**
-   * Counts a missing segment too, if a later one exists. Omits the last ones if they belong to an
-   * abandoned backup of format 2, whose process can store them after this one has taken the names.
-   */
+  /** Counts a missing segment too, if a later one exists. */
   long countSegments() throws IOException {
-    for (Map.Entry<String, Long> object :
-        new TreeMap<>(store.listObjects()).descendingMap().entrySet()) {
-      String name = object.getKey();
-      OptionalLong segmentIndex = segmentNames.findChangesIndex(name);
-      if (segmentIndex.isPresent() && !belongsToOtherBackup(name, object.getValue())) {
-        return segmentIndex.getAsLong() + 1;
-      }
-    }
-    return 0;
-  }
-
-  /** A damaged segment counts as one of this backup, so that its damage is reported. */
-  private boolean belongsToOtherBackup(String name, long sizeBytes) throws IOException {
-    try {
-      return !BlockFormat.readTrailer(store, name, sizeBytes)
-          .trailer()
-          .snapshotToken()
-          .equals(snapshotToken.toString());
-    } catch (MalformedDataException _) {
-      return false;
-    }
+    return store.listObjects().keySet().stream()
+            .flatMapToLong(name -> segmentNames.findChangesIndex(name).stream())
+            .max()
+            .orElse(-1)
+        + 1;
   }
 
   /** Like {@link #countSegments}, but throws if no time after some segment can be restored. */

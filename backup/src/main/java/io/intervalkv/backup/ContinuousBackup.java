@@ -89,6 +89,11 @@ public final class ContinuousBackup {
       if (token.clusterId() != database.getClusterMap().getClusterId()) {
         throw new TransferException(store.getLocation() + " holds a backup of another cluster");
       }
+      if (document.segmentPrefix() == null) {
+        throw new TransferException(
+            "%s holds a backup of format 2, whose readers would ignore the changes; start the continuous backup in an empty location"
+                .formatted(store.getLocation()));
+      }
       if (backup == null) {
         Backup.discardWork(database, store, settings.log());
       }
@@ -122,7 +127,8 @@ public final class ContinuousBackup {
       return null;
     }
     try {
-      Backup backup = Backup.startBackup(database, store, pinDuration, this::createFeed, settings);
+      Backup backup =
+          Backup.startBackup(database, store, pinDuration, () -> createPlan(pinDuration), settings);
       if (!hasManifest()) {
         return backup;
       }
@@ -137,6 +143,12 @@ public final class ContinuousBackup {
 
   private boolean hasManifest() throws IOException {
     return store.findSize(Manifest.OBJECT_NAME).isPresent();
+  }
+
+  /** Uses format 3 also before a finalization, because release 0.3.0 would ignore the changes. */
+  private BackupPlan createPlan(Duration pinDuration) throws IOException, InterruptedException {
+    createFeed();
+    return BackupPlan.createPlan(database, store, pinDuration, /* hasPrefix= */ true, settings);
   }
 
   /** Precedes the pin, so that the feed has each change above the snapshot's version. */
@@ -216,7 +228,6 @@ public final class ContinuousBackup {
         Thread.sleep(POLL_INTERVAL);
       }
       ChangePage page = readPage(cursor);
-      PageReader.checkReplyFormat(database);
       segment.addChanges(
           page.changes().stream().filter(change -> !WriteJob.isJobKey(change.key())).toList());
       cursor = page.nextCursor();
@@ -229,7 +240,7 @@ public final class ContinuousBackup {
   /** An outage gives an empty page. */
   private ChangePage readPage(FeedCursor cursor) {
     try {
-      return feeds.readChanges(cursor);
+      return PageReader.checkReplyFormat(database, feeds.readChanges(cursor));
     } catch (DatabaseUnavailableException exception) {
       settings.log().accept("repeating a request: " + exception.getMessage());
       return new ChangePage(List.of(), cursor, /* isCaughtUp= */ true);

@@ -1,6 +1,7 @@
 package io.intervalkv.backup;
 
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.EnumerationCursor;
 import io.intervalkv.client.EnumerationPage;
 import io.intervalkv.client.PinnedSnapshot;
@@ -35,18 +36,30 @@ final class PageReader {
     this.throttle = Throttle.createForReads(database, settings);
   }
 
-  /** Throws if the rows that {@code database} has returned may lack their expiry times. */
-  static void checkReplyFormat(Database database) {
-    if (ToolAccess.getAccess(database).hasReceivedEarlierFormat()) {
+  /**
+   * Returns {@code page}, which {@code database} has just read, unless its rows may lack their
+   * expiry times.
+   *
+   * @throws DatabaseUnavailableException if that is not yet known, so the read must be repeated
+   */
+  static <T> T checkReplyFormat(Database database, T page) {
+    ToolAccess access = ToolAccess.getAccess(database);
+    // A new map sets the second condition before it clears the first.
+    if (access.hasUnconfirmedReplyFormat()) {
+      throw new DatabaseUnavailableException(
+          "the connection has an earlier format, and the session's cluster map is outdated");
+    }
+    if (access.hasReceivedEarlierFormat()) {
       throw new TransferException(
           "the connection has an earlier format than the cluster, and omits expiry times; upgrade the proxy, and continue with --resume");
     }
+    return page;
   }
 
   Page readPage(EnumerationCursor cursor) throws InterruptedException {
     EnumerationPage page =
-        Retries.callWithRetries(settings, () -> snapshot.readPage(cursor, PAGE_ROW_COUNT));
-    checkReplyFormat(database);
+        Retries.callWithRetries(
+            settings, () -> checkReplyFormat(database, snapshot.readPage(cursor, PAGE_ROW_COUNT)));
     List<Row> rows =
         page.rows().stream().map(value -> Objects.requireNonNull(Row.convertValue(value))).toList();
     // A page of deleted keys has no rows, but costs the node as much as a full one.

@@ -10,9 +10,6 @@ import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.SnapshotToken;
 import io.intervalkv.client.status.PinDetails;
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.cluster.ClusterMap;
-import io.intervalkv.protocol.cluster.FormatState;
-import io.intervalkv.protocol.codec.FormatRange;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;
@@ -96,7 +93,7 @@ class BackupRaceTest extends ClusterFixture {
   @Test
   void completesNoBackupAfterTheListingOfAnAbandonment() throws Exception {
     ObjectStore store = new MemoryStore();
-    Backup backup = Backup.startBackup(database, store, TIMEOUT, () -> {}, SERIAL);
+    Backup backup = Backup.startBackup(database, store, TIMEOUT, SERIAL);
     ObjectStore pausedStore =
         observeStore(
             store,
@@ -180,7 +177,7 @@ class BackupRaceTest extends ClusterFixture {
     ObjectStore store = new MemoryStore();
     DelayedRequests requests = new DelayedRequests(store);
     requests.recordAbandonedBackup(database, sharedSession);
-    Backup backup = Backup.startBackup(database, store, TIMEOUT, () -> {}, SERIAL);
+    Backup backup = Backup.startBackup(database, store, TIMEOUT, SERIAL);
 
     requests.deliverRequests(isDeletion);
 
@@ -230,7 +227,7 @@ class BackupRaceTest extends ClusterFixture {
   @Test
   void writesFormat2UntilTheFinalization() throws Exception {
     ObjectStore store = new MemoryStore();
-    Backup.startBackup(createUnfinalizedSession(), store, TIMEOUT, () -> {}, SERIAL);
+    Backup.startBackup(createUnfinalizedSession(), store, TIMEOUT, SERIAL);
 
     Backup.createBackup(database, store, TIMEOUT, RESUMING);
 
@@ -306,26 +303,6 @@ class BackupRaceTest extends ClusterFixture {
     assertThat(plan.recordMachine(store, new MachineShare(2, 1))).isFalse();
   }
 
-  private Database createUnfinalizedSession() {
-    ClusterMap map = database.getClusterMap();
-    ClusterMap earlierMap =
-        new ClusterMap(
-            map.getClusterId(),
-            map.getEpoch(),
-            map.getLastNodeId(),
-            List.of(),
-            map.getNodes(),
-            map.getMetadataShard(),
-            map.getDataShards(),
-            new FormatState(FormatRange.VERSION_7 - 1));
-    return createProxy(
-        Database.class,
-        (method, arguments) ->
-            method.getName().equals("getClusterMap")
-                ? earlierMap
-                : method.invoke(database, arguments));
-  }
-
   /** Returns whether the backup is complete. */
   private boolean runRace(SplittableRandom random) throws Exception {
     ObjectStore store = new MemoryStore();
@@ -347,7 +324,7 @@ class BackupRaceTest extends ClusterFixture {
               });
       processes.add(
           index < backupCount
-              ? Backup.startBackup(database, view, TIMEOUT, () -> {}, SERIAL)::completeBackup
+              ? Backup.startBackup(database, view, TIMEOUT, SERIAL)::completeBackup
               : Executors.callable(() -> Backup.abandonBackup(() -> sharedSession, view, _ -> {})));
     }
     isScheduled.set(true);

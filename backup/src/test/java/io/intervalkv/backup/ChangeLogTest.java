@@ -132,16 +132,6 @@ class ChangeLogTest {
   }
 
   @Test
-  void ignoresALateSegmentOfAnAbandonedBackup() throws Exception {
-    log = new ChangeLog(store, new SnapshotToken(1, 3, FIRST_VERSION - 50), NAMES);
-    writeSegment(0, List.of(), FIRST_VERSION + 1);
-
-    assertThat(BackupReader.verifyBackup(new BackupSource(store), SETTINGS).version())
-        .isEqualTo(FIRST_VERSION);
-    assertRefused(FIRST_VERSION + 1, "covers only");
-  }
-
-  @Test
   void detectsEachChangedByteAndEachTruncation() throws IOException {
     writeSegment(0, List.of(new Change(Key.of("a"), FIRST_VERSION + 1, null)), FIRST_VERSION + 1);
     Path path = directory.resolve("changes-0000000000000.bin");

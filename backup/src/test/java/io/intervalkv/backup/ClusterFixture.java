@@ -9,6 +9,9 @@ import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.Value;
 import io.intervalkv.client.VersionedValue;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.ClusterMap;
+import io.intervalkv.protocol.cluster.FormatState;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -131,5 +134,25 @@ abstract class ClusterFixture {
       }
     }
     return rows;
+  }
+
+  Database createUnfinalizedSession() {
+    ClusterMap map = database.getClusterMap();
+    ClusterMap earlierMap =
+        new ClusterMap(
+            map.getClusterId(),
+            map.getEpoch(),
+            map.getLastNodeId(),
+            List.of(),
+            map.getNodes(),
+            map.getMetadataShard(),
+            map.getDataShards(),
+            new FormatState(FormatRange.VERSION_7 - 1));
+    return createProxy(
+        Database.class,
+        (method, arguments) ->
+            method.getName().equals("getClusterMap")
+                ? earlierMap
+                : method.invoke(database, arguments));
   }
 }

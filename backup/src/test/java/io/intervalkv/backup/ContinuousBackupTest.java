@@ -10,6 +10,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -85,6 +86,40 @@ class ContinuousBackupTest extends ClusterFixture {
         .hasMessageContainingAll("cannot continue", "there is no feed");
   }
 
+  @Test
+  void writesFormat3AlsoBeforeTheFinalization() throws Exception {
+    ObjectStore store = new MemoryStore();
+    ContinuousBackup backup = new ContinuousBackup(createUnfinalizedSession(), store, STARTING);
+    try (WorkerPool pool = new WorkerPool(1)) {
+      waitUntilStored(startBackup(pool, backup), getSessionTime());
+    }
+
+    assertThat(new String(store.readRange("manifest.json", 0, 4096), StandardCharsets.UTF_8))
+        .contains("\"format_version\": 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsNoChangesToABackupOfFormat2(boolean isComplete) throws Exception {
+    ObjectStore store = new MemoryStore();
+    database.getFeeds().createFeed(ChangeFeeds.ALL_NAMESPACES, TIMEOUT.multipliedBy(10));
+    Backup snapshot = Backup.startBackup(createUnfinalizedSession(), store, TIMEOUT, STARTING);
+    if (isComplete) {
+      snapshot.completeBackup();
+    }
+    Map<String, Long> objects = store.listObjects();
+
+    try (WorkerPool pool = new WorkerPool(1)) {
+      assertThat(startBackup(pool, store).result())
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("format 2");
+    }
+
+    assertThat(store.listObjects()).isEqualTo(objects);
+    snapshot.completeBackup();
+  }
+
   /**
    * The other process runs just before this one stores its plan, up to its own plan or manifest.
    */
@@ -100,8 +135,7 @@ class ContinuousBackupTest extends ClusterFixture {
                   && arguments[0].equals(BackupPlan.OBJECT_NAME)) {
                 assertThatCode(
                         () -> {
-                          Backup other =
-                              Backup.startBackup(database, store, TIMEOUT, () -> {}, RESUMING);
+                          Backup other = Backup.startBackup(database, store, TIMEOUT, RESUMING);
                           assertThat(database.getAdministration().getClusterStatus().pins())
                               .hasSize(2);
                           if (isOtherComplete) {
@@ -228,7 +262,10 @@ class ContinuousBackupTest extends ClusterFixture {
   }
 
   private BackupRun startBackup(WorkerPool pool, ObjectStore store, TransferSettings settings) {
-    ContinuousBackup backup = new ContinuousBackup(database, store, settings);
+    return startBackup(pool, new ContinuousBackup(database, store, settings));
+  }
+
+  private BackupRun startBackup(WorkerPool pool, ContinuousBackup backup) {
     return new BackupRun(
         backup,
         pool.submitCall(

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -72,16 +73,20 @@ class InterruptionTest {
     }
   }
 
+  /** The session learns of the finalization only after its first pages. */
   @Test
   void storesNoRowThatMayLackItsExpiryTime() {
+    ThreadLocal<AtomicInteger> checkCount = ThreadLocal.withInitial(AtomicInteger::new);
     Object access =
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Administration.class, ToolAccess.class},
             (_, method, arguments) ->
-                method.getName().equals("hasReceivedEarlierFormat")
-                    ? true
-                    : method.invoke(database.getAdministration(), arguments));
+                switch (method.getName()) {
+                  case "hasUnconfirmedReplyFormat" -> checkCount.get().incrementAndGet() == 1;
+                  case "hasReceivedEarlierFormat" -> checkCount.get().get() > 1;
+                  default -> method.invoke(database.getAdministration(), arguments);
+                });
     Database session =
         ClusterFixture.createProxy(
             Database.class,

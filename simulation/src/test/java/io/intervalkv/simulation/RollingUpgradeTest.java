@@ -67,11 +67,14 @@ class RollingUpgradeTest {
 
     requestFinalization();
     cluster.waitUntil("the finalization", () -> getFormat().activeVersion() == NEW_VERSION);
-    for (int count = 0; count < 2; count++) {
-      cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
-      reads.run();
-    }
+    cluster.getScheduler().advanceTime(Duration.ofMillis(100));
+    reads.run();
+    assertThat(oldSession.getClusterMap().getFormat().activeVersion()).isEqualTo(OLD_VERSION);
+    assertThat(ToolAccess.getAccess(oldSession).hasUnconfirmedReplyFormat()).isTrue();
+    assertThat(ToolAccess.getAccess(newSession).hasUnconfirmedReplyFormat()).isFalse();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(2));
 
+    assertThat(ToolAccess.getAccess(oldSession).hasUnconfirmedReplyFormat()).isFalse();
     assertThat(ToolAccess.getAccess(oldSession).hasReceivedEarlierFormat()).isTrue();
     assertThat(ToolAccess.getAccess(newSession).hasReceivedEarlierFormat()).isFalse();
   }

@@ -43,6 +43,12 @@ public interface ToolAccess {
    */
   boolean hasReceivedEarlierFormat();
 
+  /**
+   * Returns whether {@link #hasReceivedEarlierFormat} may still become true for a past reply,
+   * because the session's map is older than that reply. Sends no request.
+   */
+  boolean hasUnconfirmedReplyFormat();
+
   /** Sends no request. */
   RestoreRun createRestoreRun();
 

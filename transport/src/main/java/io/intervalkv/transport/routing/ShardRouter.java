@@ -72,7 +72,7 @@ public final class ShardRouter implements ShardRequester {
   private final List<ShardRoute> routes = new ArrayList<>();
   private @Nullable ShardRoute[] routesByShardId = new ShardRoute[0];
   private volatile ClusterMap map;
-  private volatile boolean hasReceivedEarlierFormat;
+  private final ReplyFormatTracker replyFormats = new ReplyFormatTracker();
   private @Nullable ClusterMapLoader initialLoader;
   private Consumer<ClusterMap> mapListener = newMap -> {};
   private long restoreRunId = RestoreRecord.NO_RUN_ID;
@@ -161,6 +161,7 @@ public final class ShardRouter implements ShardRequester {
       return;
     }
     map = newMap;
+    replyFormats.recordMap(map);
     channels.removeStaleChannels(map);
     long nowNanos = loop.getMonotonicNanos();
     for (ShardRoute route : routesByShardId) {
@@ -236,9 +237,8 @@ public final class ShardRouter implements ShardRequester {
     return pastVersionBound;
   }
 
-  /** Returns whether a reply's format was below the cluster's active one. Thread-safe. */
-  public boolean hasReceivedEarlierFormat() {
-    return hasReceivedEarlierFormat;
+  public ReplyFormatTracker getReplyFormats() {
+    return replyFormats;
   }
 
   /** Returns the cluster time, or the local time until a node has reported one. */
@@ -599,9 +599,7 @@ public final class ShardRouter implements ShardRequester {
       refresher.recordEpoch(channel, frame.mapEpoch(), frame.lastNodeId());
       channel.getLoad().recordReply(frame, nowNanos);
       channel.lastReplyNanos = nowNanos;
-      if (channel.replyFormatVersion < map.getFormat().activeVersion()) {
-        hasReceivedEarlierFormat = true;
-      }
+      replyFormats.recordReply(channel.replyFormatVersion, frame.mapEpoch(), map);
       PendingRequest request = requests.findRequest(frame.requestId());
       Reply reply = frame.reply();
       // A node of format 6 sends no seed.

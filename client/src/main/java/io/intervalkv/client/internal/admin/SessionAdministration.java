@@ -76,7 +76,12 @@ public final class SessionAdministration implements Administration, ToolAccess {
 
   @Override
   public boolean hasReceivedEarlierFormat() {
-    return session.getRouter().hasReceivedEarlierFormat();
+    return session.getRouter().getReplyFormats().hasEarlierFormat();
+  }
+
+  @Override
+  public boolean hasUnconfirmedReplyFormat() {
+    return session.getRouter().getReplyFormats().hasUnconfirmedFormat();
   }
 
   @Override
