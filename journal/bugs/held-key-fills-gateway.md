@@ -1,7 +1,5 @@
 # Calls for a key that an outage holds fill the gateway
 
-The fix below has since been [replaced](../gateway.md#overload).
-
 **Found by** the developer who fixed [the calls for an unavailable shard](waiting-calls-fill-gateway.md). Calls for free keys got `OVERLOADED`.
 
 **Cause.** A transaction with an unavailable participant holds its keys on healthy shards. Calls that waited for such a key had accessed no unavailable shard, and so
@@ -24,4 +22,6 @@ keys of the same partition. Before, 267 to 449 of the latter were refused per ki
 
 It also missed calls that each wait for a different key. An inference is the wrong means: a node would have to tell the session that a read waits for an overdue decision.
 
-**Open.** `GatewayIsolationTest.servesAFreeKeyWhileCallsWaitForAKeyThatAnOutageHolds` is expected to fail.
+**The present fix.** The rewritten gateway counted all waiting calls again, and its test had doubled its limit, as a second reader found. `StallTracker` now exempts up to `--max-calls` calls that have waited for the cluster for 1 s,
+whatever they wait for, or that access a shard with a known outage. It replaces the session's check of the gateway's budget, which also refused calls that were already waiting. `GatewayIsolationTest` has its limit of 4 again, and a case for one connection.
+The cost is a timer per wait, and up to 40,000 open calls by default.

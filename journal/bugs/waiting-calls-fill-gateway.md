@@ -1,6 +1,6 @@
 # Calls for an unavailable shard filled the gateway
 
-The fix below has since been [replaced](../gateway.md#overload).
+The fix below has since been [replaced](held-key-fills-gateway.md).
 
 **Found by** an independent tester. Calls for healthy shards got `OVERLOADED`.
 

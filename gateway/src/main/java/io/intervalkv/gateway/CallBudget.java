@@ -1,8 +1,10 @@
 package io.intervalkv.gateway;
 
+import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
+import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.intervalkv.gateway.v1.Error.Code;
 import java.util.Objects;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the calls in progress and the bytes that they retain. It is a stream tracer, because only
  * a tracer sees the bytes of a message that is still arriving.
+ *
+ * <p>Up to {@code maxCallCount} calls that a {@link StallTracker} has marked do not count toward
+ * that limit.
  */
 final class CallBudget extends ServerStreamTracer.Factory {
   /** Charged for each request and row besides its bytes, for the objects that represent it. */
@@ -29,6 +34,9 @@ final class CallBudget extends ServerStreamTracer.Factory {
   /** What HTTP/2 recommends, and what callers assume until they have the settings. */
   private static final int MIN_CONNECTION_CALL_COUNT = 100;
 
+  private static final Attributes.Key<AtomicInteger> STALLED_COUNT_KEY =
+      Attributes.Key.create("intervalkv-stalled-count");
+
   private static final Context.Key<Account> ACCOUNT_KEY = Context.key("intervalkv-account");
 
   private final int maxCallCount;
@@ -37,12 +45,23 @@ final class CallBudget extends ServerStreamTracer.Factory {
   private final AtomicLong refusedBytes = new AtomicLong();
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicInteger admittedCount = new AtomicInteger();
+  private final AtomicInteger stalledCount = new AtomicInteger();
   private final AtomicLong bufferedBytes = new AtomicLong();
 
   CallBudget(GatewaySettings settings) {
     this.maxCallCount = settings.maxCallCount();
     this.maxBufferedBytes = settings.maxBufferedBytes();
     this.maxRefusedBytes = Math.max(GatewaySettings.MAX_MESSAGE_BYTES, maxBufferedBytes / 2);
+  }
+
+  /** Returns a filter that gives each connection its own count of stalled calls. */
+  static ServerTransportFilter createConnectionFilter() {
+    return new ServerTransportFilter() {
+      @Override
+      public Attributes transportReady(Attributes attributes) {
+        return attributes.toBuilder().set(STALLED_COUNT_KEY, new AtomicInteger()).build();
+      }
+    };
   }
 
   /** Returns the account of the call whose handler runs on this thread. */
@@ -52,9 +71,8 @@ final class CallBudget extends ServerStreamTracer.Factory {
 
   /**
    * Returns the limit of HTTP/2 streams, above which the calls of a connection wait in their
-   * caller. It exceeds the bound of {@link #hasOutageCapacity}, so an outage cannot fill a
-   * connection. A low limit would hide a growing backlog from the sessions, which then could not
-   * shed it.
+   * caller. Stalled calls get two thirds of it, so an outage cannot fill a connection. A low limit
+   * would hide a growing backlog from the sessions, which then could not shed it.
    */
   int getMaxConnectionCallCount() {
     return Math.max(MIN_CONNECTION_CALL_COUNT, maxCallCount - maxCallCount / 4);
@@ -64,14 +82,12 @@ final class CallBudget extends ServerStreamTracer.Factory {
     return callCount.get();
   }
 
-  /** Returns whether a call may wait for an unavailable shard. The other half is for the rest. */
-  boolean hasOutageCapacity() {
-    return admittedCount.get() <= maxCallCount / 2 && bufferedBytes.get() <= maxBufferedBytes / 2;
+  int getStalledCount() {
+    return stalledCount.get();
   }
 
-  private boolean tryAdmitCall() {
-    return admittedCount.getAndUpdate(count -> count < maxCallCount ? count + 1 : count)
-        < maxCallCount;
+  private static boolean tryIncrement(AtomicInteger counter, long maxCount) {
+    return counter.getAndUpdate(count -> count < maxCount ? count + 1 : count) < maxCount;
   }
 
   long getBufferedBytes() {
@@ -85,7 +101,10 @@ final class CallBudget extends ServerStreamTracer.Factory {
 
   /** The share of one call. It is released when the stream and all retainers have finished. */
   final class Account extends ServerStreamTracer {
-    private final boolean isCounted = tryAdmitCall();
+    private final boolean isCounted =
+        tryIncrement(admittedCount, (long) maxCallCount + stalledCount.get());
+    private boolean isStalled;
+    private AtomicInteger connectionStalledCount = new AtomicInteger();
     private Context.@Nullable CancellableContext streamContext;
     private long chargedBytes;
     private long messageBytes;
@@ -128,6 +147,32 @@ final class CallBudget extends ServerStreamTracer.Factory {
     /** Returns whether the call is refused for overload, but may receive its first request. */
     synchronized boolean canAwaitRequest() {
       return refusal != null && refusal.getCode() == Code.OVERLOADED && !isReceptionRefused;
+    }
+
+    /** Returns whether the call is now stalled. Half of the bytes are left to the other calls. */
+    synchronized boolean tryStall() {
+      if (!isStalled
+          && referenceCount > 0
+          && bufferedBytes.get() <= maxBufferedBytes / 2
+          && connectionStalledCount.get() < getMaxConnectionCallCount() * 2L / 3
+          && tryIncrement(stalledCount, maxCallCount)) {
+        isStalled = true;
+        connectionStalledCount.incrementAndGet();
+      }
+      return isStalled;
+    }
+
+    synchronized void endStall() {
+      if (isStalled) {
+        isStalled = false;
+        stalledCount.decrementAndGet();
+        connectionStalledCount.decrementAndGet();
+      }
+    }
+
+    /** Returns false while no call is stalled, and one more could be. */
+    boolean mayHaveOutage() {
+      return stalledCount.get() > 0 || bufferedBytes.get() > maxBufferedBytes / 2;
     }
 
     /** Throws if the call has exceeded a limit, or has ended. */
@@ -196,8 +241,16 @@ final class CallBudget extends ServerStreamTracer.Factory {
         refusedBytes.addAndGet(-chargedRefusedBytes);
         chargedRefusedBytes = 0;
         admittedCount.addAndGet(isCounted ? -1 : 0);
+        endStall();
         callCount.decrementAndGet();
       }
+    }
+
+    @Override
+    public synchronized void serverCallStarted(ServerCallInfo<?, ?> callInfo) {
+      connectionStalledCount =
+          Objects.requireNonNullElse(
+              callInfo.getAttributes().get(STALLED_COUNT_KEY), connectionStalledCount);
     }
 
     @Override

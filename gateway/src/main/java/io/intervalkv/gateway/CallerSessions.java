@@ -43,11 +43,9 @@ final class CallerSessions {
   private final SessionLoop gatewaySession;
   private final NettyEventLoop loop;
   private final ConnectString cluster;
-  private final CallBudget budget;
   private final Map<String, Entry> entriesByName = new ConcurrentHashMap<>();
 
-  CallerSessions(SessionLoop gatewaySession, ConnectString cluster, CallBudget budget) {
-    this.budget = budget;
+  CallerSessions(SessionLoop gatewaySession, ConnectString cluster) {
     this.gatewaySession = gatewaySession;
     this.loop = gatewaySession.loop();
     this.cluster = cluster;
@@ -89,8 +87,7 @@ final class CallerSessions {
         SessionLoop.connectOnLoop(
                 loop,
                 new CallerConnector(loop, name),
-                new ConnectString(seeds, map.getClusterId(), cluster.tlsDirectory()),
-                budget)
+                new ConnectString(seeds, map.getClusterId(), cluster.tlsDirectory()))
             .whenComplete(
                 (openSession, failure) -> {
                   if (failure == null) {

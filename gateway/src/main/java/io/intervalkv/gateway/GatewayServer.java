@@ -101,9 +101,8 @@ public final class GatewayServer implements AutoCloseable {
               "gateway-loop-" + index,
               cluster,
               tls,
-              budget,
               failure -> termination.complete(Optional.of(failure))));
-      callerSessions.add(new CallerSessions(sessions.getLast(), cluster, budget));
+      callerSessions.add(new CallerSessions(sessions.getLast(), cluster));
       // All sessions must use the cluster of the first.
       cluster = cluster.withClusterId(sessions.getFirst().getClusterId());
     }
@@ -130,6 +129,7 @@ public final class GatewayServer implements AutoCloseable {
             .addService(service.bindHealthService(getProbe()))
             .directExecutor()
             .addStreamTracerFactory(budget)
+            .addTransportFilter(CallBudget.createConnectionFilter())
             // The budget enforces the limit. gRPC would send its trailers concurrently with a
             // response of the session's loop, which fails the whole connection.
             .maxInboundMessageSize(Integer.MAX_VALUE)

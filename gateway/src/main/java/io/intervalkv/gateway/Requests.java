@@ -84,7 +84,8 @@ final class Requests {
     return scan.hasEndSort() ? query.withEnd(scan.getEndSort().toByteArray()) : query;
   }
 
-  static void applyWrite(Write write, Transaction transaction) {
+  /** Returns the key of {@code write}. */
+  static Key applyWrite(Write write, Transaction transaction) {
     if (!write.hasKey()) {
       throw new IllegalArgumentException("a write has no key");
     }
@@ -109,6 +110,7 @@ final class Requests {
       case MUTATION_NOT_SET ->
           throw new IllegalArgumentException("the write of key " + key + " has no mutation");
     }
+    return key;
   }
 
   private static Key decodeKey(io.intervalkv.gateway.v1.Key message) {

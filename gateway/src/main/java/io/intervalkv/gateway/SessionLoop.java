@@ -21,13 +21,12 @@ record SessionLoop(NettyEventLoop loop, Database database) implements AutoClosea
       String threadName,
       ConnectString cluster,
       @Nullable TlsDirectory tls,
-      CallBudget budget,
       Consumer<Throwable> fatalErrorHandler) {
     NettyEventLoop loop =
         new NettyEventLoop(threadName, /* isDaemon= */ true, tls, fatalErrorHandler);
     try {
       return CompletableFuture.completedFuture(cluster)
-          .thenComposeAsync(nodes -> connectOnLoop(loop, loop, nodes, budget), loop::execute)
+          .thenComposeAsync(nodes -> connectOnLoop(loop, loop, nodes), loop::execute)
           .join();
     } catch (CompletionException exception) {
       loop.close();
@@ -35,16 +34,12 @@ record SessionLoop(NettyEventLoop loop, Database database) implements AutoClosea
     }
   }
 
-  /** Must be called on {@code loop}. The session then bounds its outages by {@code budget}. */
+  /** Must be called on {@code loop}. */
   static CompletableFuture<SessionLoop> connectOnLoop(
-      NettyEventLoop loop, Connector connector, ConnectString cluster, CallBudget budget) {
+      NettyEventLoop loop, Connector connector, ConnectString cluster) {
     return Database.connectOnLoop(
             loop, connector, cluster, DatabaseOptions.DEFAULT.withSharedSession())
-        .thenApply(
-            database -> {
-              ToolAccess.getAccess(database).setOutageCapacityCheck(budget::hasOutageCapacity);
-              return new SessionLoop(loop, database);
-            });
+        .thenApply(database -> new SessionLoop(loop, database));
   }
 
   /** Refuses the transaction of {@code account} if the session sheds. Thread-safe. */

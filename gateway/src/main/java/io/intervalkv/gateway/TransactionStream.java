@@ -77,6 +77,7 @@ final class TransactionStream implements GatewayCall {
   private final CallBudget.Account account;
   private final CallTimer timer;
   private final AttemptMemory memory;
+  private final StallTracker stalls;
   private final ServerCallStreamObserver<TransactResponse> observer;
   private final ArrayDeque<EncodedRequest> requests = new ArrayDeque<>();
   private State state = State.NEW;
@@ -108,6 +109,7 @@ final class TransactionStream implements GatewayCall {
     this.account = account;
     this.timer = timer;
     this.memory = new AttemptMemory(account);
+    this.stalls = new StallTracker(session, account);
     this.observer = observer;
   }
 
@@ -229,8 +231,12 @@ final class TransactionStream implements GatewayCall {
       return;
     }
     idempotencyKey = options.idempotencyKey();
+    if (idempotencyKey != null) {
+      stalls.checkAccess(idempotencyKey.getRowKey());
+    }
     timer.cancelTimeout(); // The client enforces the timeout from here on.
     state = State.BUSY;
+    stalls.startWait();
     String tokenText = message.getSessionToken();
     CompletableFuture<TransactionResult<byte[]>> result =
         database.runTransactionForResultAsync(
@@ -278,6 +284,7 @@ final class TransactionStream implements GatewayCall {
     bodyResult = new CompletableFuture<>();
     transactionId = "";
     state = State.IDLE;
+    stalls.endWait();
     if (isRetry) {
       sendRetry(abort);
       abort = RESOLVED_ABORT;
@@ -336,7 +343,9 @@ final class TransactionStream implements GatewayCall {
       sendRetry(FENCE_ABORT);
       return;
     }
-    request.getWritesList().forEach(write -> Requests.applyWrite(write, getWriter("writes")));
+    request
+        .getWritesList()
+        .forEach(write -> stalls.checkAccess(Requests.applyWrite(write, getWriter("writes"))));
     switch (request.getOperationCase()) {
       case READ -> awaitRows(readKeys(request.getRead()));
       case SCAN -> awaitRows(scanRange(Requests.decodeScan(request.getScan())));
@@ -358,6 +367,7 @@ final class TransactionStream implements GatewayCall {
     Set<Key> seenKeys = new HashSet<>();
     List<Key> distinctUpdateKeys = updateKeys.stream().filter(seenKeys::add).toList();
     List<Key> distinctPlainKeys = plainKeys.stream().filter(seenKeys::add).toList();
+    seenKeys.forEach(stalls::checkAccess);
     return (updateKeys.isEmpty()
             ? Objects.requireNonNull(view).getAllVersionedAsync(distinctPlainKeys)
             : getWriter("update_keys")
@@ -369,11 +379,13 @@ final class TransactionStream implements GatewayCall {
   }
 
   private CompletableFuture<Rows> scanRange(ScanQuery query) {
+    stalls.checkAccess(query.range().partition());
     return Objects.requireNonNull(view).scanAsync(query).thenApply(Responses::encodePage);
   }
 
   private void awaitRows(CompletableFuture<Rows> rows) {
     state = State.BUSY;
+    stalls.startWait();
     // The read of a snapshot continues after the end of its stream.
     account.addReference();
     rows.thenAccept(this::sendRows)
@@ -396,6 +408,7 @@ final class TransactionStream implements GatewayCall {
     memory.chargeRows(rows);
     assignId();
     state = State.IDLE;
+    stalls.endWait();
     sendResponse(TransactResponse.newBuilder().setRows(rows));
     processRequests();
   }
@@ -407,6 +420,7 @@ final class TransactionStream implements GatewayCall {
     if (view instanceof Transaction) {
       assignId();
       state = State.COMMITTING;
+      stalls.startWait();
       bodyResult.complete(result);
     } else {
       closeStream(TransactResponse.newBuilder().setCommitted(Committed.getDefaultInstance()));
@@ -415,6 +429,7 @@ final class TransactionStream implements GatewayCall {
 
   private void finishTransaction(
       @Nullable TransactionResult<byte[]> result, @Nullable Throwable failure) {
+    stalls.endWait();
     if (result != null) {
       if (result.isReplayed()) {
         transactionId = "";

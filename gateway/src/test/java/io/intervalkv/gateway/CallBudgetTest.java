@@ -28,18 +28,27 @@ class CallBudgetTest {
   }
 
   @Test
-  void keepsHalfOfTheCallsAndOfTheBytesFromCallsForUnavailableShards() {
-    CallBudget largerBudget = createBudget(/* maxCallCount= */ 2);
-    CallBudget.Account account = openAccount(largerBudget);
-    account.chargeBytes(MAX_BUFFERED_BYTES / 2 + 1);
-    assertThat(largerBudget.hasOutageCapacity()).isFalse();
-    account.releaseBytes(1);
-    assertThat(largerBudget.hasOutageCapacity()).isTrue();
+  void boundsStalledAndOtherCallsTogether() {
+    CallBudget.Account first = openAccount();
+    assertThat(first.tryStall()).isTrue();
+    CallBudget.Account second = openAccount();
+    second.checkAdmitted();
+    assertThat(second.tryStall()).isFalse();
 
-    openAccount(largerBudget).checkAdmitted();
-    assertThat(largerBudget.hasOutageCapacity()).isFalse();
-    account.releaseReference();
-    assertThat(largerBudget.hasOutageCapacity()).isTrue();
+    assertThatThrownBy(openAccount()::checkAdmitted).hasMessageContaining("limit of 1 calls");
+    first.releaseReference();
+    second.releaseReference();
+    assertThat(second.tryStall()).isFalse();
+    assertThat(budget.getStalledCount()).isZero();
+  }
+
+  @Test
+  void keepsHalfOfTheBytesFromCallsForUnavailableShards() {
+    CallBudget.Account account = openAccount();
+    account.chargeBytes(MAX_BUFFERED_BYTES / 2 + 1);
+    assertThat(account.tryStall()).isFalse();
+    account.releaseBytes(1);
+    assertThat(account.tryStall()).isTrue();
   }
 
   @Test

@@ -20,30 +20,26 @@ import io.intervalkv.testkit.EmbeddedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The effect of an unavailable shard on the calls for other shards. */
 class GatewayIsolationTest {
-  /** Half of the limit of calls may wait for an outage. */
-  private static final int WAITING_COUNT = 4;
-
+  private static final int MAX_CALL_COUNT = 4;
   private static final long DETECTION_MILLIS = 2000;
-  private static final long ACCESS_MILLIS = 300;
   private static final ByteString FREE_SORT = ByteString.copyFromUtf8("free");
 
   @Test
   void servesAHealthyShardWhileCallsWaitForAnUnavailableOne() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(4, 8);
         Database database = cluster.connect();
-        TestGateway gateway = new TestGateway(cluster, 2 * WAITING_COUNT, 32 << 20)) {
+        TestGateway gateway = new TestGateway(cluster, MAX_CALL_COUNT, 32 << 20)) {
       ClusterMap map = database.getClusterMap();
       List<ShardInfo> unavailableShards = stopTwoNodes(cluster, map);
       var options = TransactionOptions.newBuilder().setTimeoutMs(60_000);
       String unavailableKey = findKey(map, unavailableShards::contains);
-      for (int index = 0; index < WAITING_COUNT; index++) {
+      for (int index = 0; index < MAX_CALL_COUNT; index++) {
         var request =
             index == 0
                 ? createCommit(createPut(unavailableKey, "value"))
@@ -51,7 +47,7 @@ class GatewayIsolationTest {
         options.setSnapshot(index == 1);
         gateway.openStream().call().write(request.setOptions(options).build());
       }
-      gateway.waitUntil(budget -> budget.getCallCount() == WAITING_COUNT);
+      gateway.waitUntil(budget -> budget.getStalledCount() == MAX_CALL_COUNT);
 
       String healthyKey = findKey(map, shard -> !unavailableShards.contains(shard));
       assertThat(gateway.sendRequest(createRead(healthyKey)).getError().getMessage()).isEmpty();
@@ -60,21 +56,17 @@ class GatewayIsolationTest {
       var request = createRead(unavailableKey).setOptions(options.setTimeoutMs(2000));
       var error = gateway.sendRequest(request).getError();
       for (int count = 0; count < 10 && error.getCode() == Code.UNAVAILABLE; count++) {
-        restoreWaitingCalls(gateway, unavailableKey);
         error = gateway.sendRequest(request).getError();
       }
       assertThat(error.getCode()).isEqualTo(Code.OVERLOADED);
       assertThat(error.getMessage()).contains("is unavailable");
-      assertRefusal(gateway, unavailableKey, createCommit(createPut(unavailableKey, "value")));
-      assertRefusal(
-          gateway,
-          unavailableKey,
-          createRead(unavailableKey).setOptions(TransactionOptions.newBuilder().setSnapshot(true)));
+      assertRefusal(gateway, createCommit(createPut(unavailableKey, "value")));
+      assertRefusal(gateway, createRead(unavailableKey).setOptions(options.setSnapshot(true)));
       assertThat(gateway.commitWrites(createPut(healthyKey, "value")).hasCommitted()).isTrue();
 
       cluster.startNode(0);
       cluster.startNode(1);
-      gateway.waitUntil(budget -> budget.getCallCount() == 0);
+      gateway.waitUntil(budget -> budget.getStalledCount() == 0);
     }
   }
 
@@ -82,16 +74,16 @@ class GatewayIsolationTest {
   void servesAFreeKeyWhileCallsWaitForAKeyThatAnOutageHolds() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(4, 8);
         Database database = cluster.connect();
-        TestGateway gateway = new TestGateway(cluster, 2 * WAITING_COUNT, 32 << 20)) {
+        TestGateway gateway = new TestGateway(cluster, MAX_CALL_COUNT, 32 << 20)) {
       ClusterMap map = database.getClusterMap();
       List<ShardInfo> unavailableShards = stopTwoNodes(cluster, map);
       String heldKey = findKey(map, shard -> !unavailableShards.contains(shard));
       holdKey(gateway, database, heldKey, findKey(map, unavailableShards::contains));
       var options = TransactionOptions.newBuilder().setTimeoutMs(60_000);
-      for (int index = 0; index < WAITING_COUNT; index++) {
+      for (int index = 0; index < MAX_CALL_COUNT; index++) {
         gateway.openStream().call().write(createRead(heldKey).setOptions(options).build());
       }
-      gateway.waitUntil(budget -> budget.getCallCount() == WAITING_COUNT);
+      gateway.waitUntil(budget -> budget.getCallCount() == MAX_CALL_COUNT);
       Thread.sleep(DETECTION_MILLIS);
 
       var freeKey = createKey(heldKey).toBuilder().setSort(FREE_SORT);
@@ -100,33 +92,44 @@ class GatewayIsolationTest {
     }
   }
 
-  private static void assertRefusal(
-      TestGateway gateway, String unavailableKey, TransactRequest.Builder request)
+  /** The connection has 100 streams, of which 66 may wait. */
+  @Test
+  void servesAHealthyShardOnAConnectionThatSendsMoreCallsToAnUnavailableOne() throws Exception {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(4, 8);
+        Database database = cluster.connect();
+        TestGateway gateway = new TestGateway(cluster, 120, 32 << 20)) {
+      ClusterMap map = database.getClusterMap();
+      List<ShardInfo> unavailableShards = stopTwoNodes(cluster, map);
+      var options = TransactionOptions.newBuilder().setTimeoutMs(60_000);
+      var request = createRead(findKey(map, unavailableShards::contains)).setOptions(options);
+      for (int index = 0; index < 66; index++) {
+        gateway.openStream().call().write(request.build());
+      }
+      gateway.waitUntil(budget -> budget.getStalledCount() == 66);
+      // A call times out if its session has yet to detect the outage.
+      request.setOptions(options.setTimeoutMs(2000));
+      var error = gateway.sendRequest(request).getError();
+      for (int count = 0; count < 10 && error.getCode() == Code.UNAVAILABLE; count++) {
+        error = gateway.sendRequest(request).getError();
+      }
+
+      assertThat(error.getCode()).isEqualTo(Code.OVERLOADED);
+      assertThat(error.getMessage()).contains("is unavailable");
+      String healthyKey = findKey(map, shard -> !unavailableShards.contains(shard));
+      assertThat(gateway.sendRequest(createRead(healthyKey)).getError().getMessage()).isEmpty();
+    }
+  }
+
+  private static void assertRefusal(TestGateway gateway, TransactRequest.Builder request)
       throws Exception {
     request.setOptions(request.getOptions().toBuilder().setTimeoutMs(2000));
     var error = gateway.sendRequest(request).getError();
-    // A call times out if its session has yet to detect the outage.
+    // Each session of the gateway detects the outage by itself.
     for (int count = 0; count < 10 && error.getCode() != Code.OVERLOADED; count++) {
-      restoreWaitingCalls(gateway, unavailableKey);
       error = gateway.sendRequest(request).getError();
     }
     assertThat(error.getCode()).isEqualTo(Code.OVERLOADED);
     assertThat(error.getMessage()).contains("is unavailable");
-  }
-
-  /** A waiting call is refused too, if its next access coincides with a call above the bound. */
-  private static void restoreWaitingCalls(TestGateway gateway, String unavailableKey)
-      throws Exception {
-    var callCount = new AtomicInteger();
-    gateway.waitUntil(
-        budget -> callCount.updateAndGet(previous -> budget.getCallCount()) <= WAITING_COUNT);
-    var options = TransactionOptions.newBuilder().setTimeoutMs(60_000);
-    for (int index = callCount.get(); index < WAITING_COUNT; index++) {
-      gateway.openStream().call().write(createRead(unavailableKey).setOptions(options).build());
-    }
-    gateway.waitUntil(budget -> budget.getCallCount() == WAITING_COUNT);
-    // The new calls must make their access before the next call exceeds the bound.
-    Thread.sleep(ACCESS_MILLIS);
   }
 
   /** Returns once a read of {@code heldKey} times out. Requires a session that saw no outage. */

@@ -29,7 +29,7 @@ class ResolvedAbortTest {
   void sendsARetryForAnAbortThatNoListenerHasReported() throws Exception {
     try (EmbeddedCluster cluster = EmbeddedCluster.start(1, 1);
         TestGateway otherGateway = new TestGateway(cluster);
-        SessionLoop session = connectSession(cluster, otherGateway.server.getBudget())) {
+        SessionLoop session = connectSession(cluster)) {
       ConnectString nodes = ConnectString.parse(cluster.getConnectString());
       GatewaySettings settings =
           new GatewaySettings(new NodeAddress("127.0.0.1", 0), nodes, false, false, 1, 1, 32 << 20);
@@ -61,9 +61,9 @@ class ResolvedAbortTest {
     }
   }
 
-  private static SessionLoop connectSession(EmbeddedCluster cluster, CallBudget budget) {
+  private static SessionLoop connectSession(EmbeddedCluster cluster) {
     return SessionLoop.connect(
-        "test-loop", ConnectString.parse(cluster.getConnectString()), null, budget, _ -> {});
+        "test-loop", ConnectString.parse(cluster.getConnectString()), null, _ -> {});
   }
 
   private static Database hideResults(Database database) {

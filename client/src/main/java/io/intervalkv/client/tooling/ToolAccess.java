@@ -6,7 +6,6 @@ import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of a session that expose wire records, and that applications must not call. */
@@ -59,10 +58,10 @@ public interface ToolAccess {
   @Nullable DatabaseOverloadedException refuseExcessCall();
 
   /**
-   * Makes the session refuse each access to an unavailable shard while {@code capacityCheck}
-   * returns false, in place of its own bound on such calls. Must be called on the session's loop.
+   * Returns whether no leader of the shard has answered for about a second. Must be called on the
+   * session's loop.
    */
-  void setOutageCapacityCheck(BooleanSupplier capacityCheck);
+  boolean isShardUnavailable(int shardId);
 
   /**
    * Returns a random id for {@link #pinSnapshot} that the nodes attribute to this session's name.

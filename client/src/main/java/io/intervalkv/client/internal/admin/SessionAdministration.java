@@ -30,7 +30,6 @@ import io.intervalkv.transport.routing.NonceRetry;
 import io.intervalkv.transport.routing.ShardRequester.ReplyHandler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -202,8 +201,8 @@ public final class SessionAdministration implements Administration, ToolAccess {
   }
 
   @Override
-  public void setOutageCapacityCheck(BooleanSupplier capacityCheck) {
-    session.getLimiter().setOutageCapacityCheck(capacityCheck);
+  public boolean isShardUnavailable(int shardId) {
+    return session.getRouter().isShardUnavailable(shardId);
   }
 
   @Override

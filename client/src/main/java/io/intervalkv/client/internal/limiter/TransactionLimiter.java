@@ -82,7 +82,6 @@ public final class TransactionLimiter {
   public final AdmissionQueues queues;
   public final BurstBudget burstBudget;
   public final Priorities priorities = new Priorities();
-  private BooleanSupplier outageCapacityCheck;
   private long largeCommitBytes;
   private double throttledRatio;
   private long overloadCheckNanos = Long.MIN_VALUE;
@@ -108,7 +107,6 @@ public final class TransactionLimiter {
     this.loop = loop;
     maxCallCount = maxHeapBytes / 2 / CALL_BYTES;
     maxValueBytes = maxHeapBytes / 4;
-    outageCapacityCheck = () -> callCount.get() <= maxCallCount / 2;
     load = new LoadMeter(this::hasShedBacklog, loop.getMonotonicNanos());
     shedding = new SheddingRule(loop, load, callCount::get);
     window =
@@ -267,11 +265,7 @@ public final class TransactionLimiter {
    * Returns whether one more call may wait for an unavailable shard. The rest is for the others.
    */
   public boolean hasOutageCapacity() {
-    return outageCapacityCheck.getAsBoolean();
-  }
-
-  public void setOutageCapacityCheck(BooleanSupplier capacityCheck) {
-    outageCapacityCheck = capacityCheck;
+    return callCount.get() <= maxCallCount / 2;
   }
 
   /**
