@@ -133,10 +133,11 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
 
   @Override
   public void reserveValueBytes(int valueBytes, Runnable lookup) {
-    if (valueBytes < getConnection().getTransfers().minLargeBytes) {
-      lookup.run();
-    } else if (!isAnswered) {
-      getConnection().getTransfers().reads.addTransfer(this, getReadRank(), valueBytes, lookup);
+    if (!isAnswered) {
+      LargeTransfers transfers = getConnection().getTransfers();
+      TransferQueue queue =
+          valueBytes < transfers.minLargeBytes ? transfers.smallReads : transfers.reads;
+      queue.addTransfer(this, getReadRank(), valueBytes, lookup);
     }
   }
 

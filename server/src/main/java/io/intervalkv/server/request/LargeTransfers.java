@@ -44,6 +44,10 @@ final class LargeTransfers {
   final TransferQueue prepares;
   final TransferQueue reads;
   final TransferQueue pages;
+
+  /** Bounds only the memory of the lookups below {@link #minLargeBytes}, so these rarely wait. */
+  final TransferQueue smallReads;
+
   final ReplyBacklog replyBacklog;
 
   /**
@@ -76,6 +80,14 @@ final class LargeTransfers {
         new TransferQueue(
             loop, readRateLimit, limits.largeWindowBytes(), maxBytes, replyCheck, refusal);
     pages = new TransferQueue(loop, null, limits.getMaxPageCount(), maxBytes, replyCheck, refusal);
+    smallReads =
+        new TransferQueue(
+            loop,
+            null,
+            maxBytes / 2,
+            maxBytes,
+            request -> !request.getConnection().isCongested(),
+            refusal);
   }
 
   /** Runs {@code action} once the large prepare is in the window, usually by its reservation. */
@@ -157,7 +169,7 @@ final class LargeTransfers {
   }
 
   void discardRequests(long connectionId) {
-    for (TransferQueue queue : List.of(prepares, reads, pages)) {
+    for (TransferQueue queue : List.of(prepares, reads, pages, smallReads)) {
       queue.refuseWaiting(request -> request.getConnectionId() == connectionId);
     }
   }

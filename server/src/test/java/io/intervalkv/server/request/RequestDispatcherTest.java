@@ -275,6 +275,37 @@ class RequestDispatcherTest {
   }
 
   @Test
+  void boundsTheBytesOfSmallLookupsAndOfTheirUnsentReplies() {
+    RequestDispatcher largeDispatcher =
+        new RequestDispatcher(
+            loop,
+            new RequestLimits(1000, 1 << 20, 32 << 10, 2 << 20),
+            new LoopDiagnostics(loop, SlowLog.DEFAULT_THRESHOLD));
+    largeDispatcher.startServing(new SingleShardHost());
+    ConnectionListener connection = largeDispatcher.acceptConnection(new ReplyRecorder());
+    for (int index = 0; index < 100; index++) {
+      connection.handleFrame(
+          new BinaryReader(new RequestFrame(index, SHARD_ID, 1, READ).encodeToBytes()));
+    }
+    loop.advanceTime(Duration.ofMillis(10));
+    assertThat(servedRequests).hasSize(100);
+    List<InboundRequest> lookups = new ArrayList<>();
+
+    servedRequests.forEach(
+        request -> request.reserveValueBytes(31_000, () -> lookups.add(request)));
+    assertThat(lookups).hasSize(16);
+
+    queuedBytes = 2 << 20;
+    List.copyOf(lookups).forEach(request -> request.sendReply(REPLY));
+    loop.advanceTime(Duration.ofMillis(10));
+    assertThat(lookups).hasSize(16);
+
+    queuedBytes = 0;
+    loop.advanceTime(Duration.ofMillis(2));
+    assertThat(lookups).hasSize(32);
+  }
+
+  @Test
   void closesConnectionWhoseRepliesFillTheLoopOnlyOnceItStopsReading() {
     dispatcher.startServing(new SingleShardHost());
     sendRequest(SHARD_ID, READ);
