@@ -377,6 +377,14 @@ period of the hot set. Clients stalled for 20% of the time. The hottest key is o
 A turn takes about 1.7 commit medians, so from about 20 ms the ten hottest keys queue for seconds. Refusing their writers sooner would
 turn those 0.3% into failures, whose limit is 0.1%, while the wait fits into the slowest 1%. So the queues stay.
 
+## The p99 of 6 s beside overloaded keys
+
+The [run at 15,000/s](time-budget.md#what-breaks-first) counted a key as overloaded from 60 writes/s, but at its round trip one key commits [at most 37 times a second](#why-the-hottest-key-stays-below-40-commits-a-second).
+Requests for the keys in between counted as unaffected, and waited in those keys' own queues. With `--max-key-write-rate 15`, the same command on `38867064` had a p99 of 215 ms, 4.8% aborts and no failure for the requests that avoid 179 keys (one run).
+In that run, no call waited in a session's queue or for admission, and the generator's p99 was at most 11 ms. In a second run, the slowest 1% of all requests spent 8,849 of 8,939 ms in the queues of intents.
+
+So the limit of 100 ms is still missed: a key at 15 writes/s is busy for about two thirds of the time (by arithmetic). On a machine that lacks CPU time, those waits also [filled the sessions' windows](bugs/blocked-calls-filled-the-window.md).
+
 ## Round trips of 4 and 10 ms on one machine
 
 One run each on 16 cores of a busy machine. The benchmark's link proxy adds 1.5 to 2 ms to each round trip.

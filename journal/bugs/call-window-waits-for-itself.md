@@ -11,4 +11,4 @@ Doubling after any period without an end was rejected: it would flood a cluster 
 **Test.** `StalledWindowTest`. With nested reads, on 4 cores shared with other clusters, the only client process before the fix committed nothing. After it, 17 of 18 had no failure, and 66 to 385 commits in 12 s;
 without nested reads they had 48 to 549. The other had 15 commits, and one call reached its timeout of 10 s. That was not traced. The program with pinned carriers passed once before and once after the fix.
 
-**Cost.** Nothing while the window is open. A session whose other requests are always pending does not detect the stall.
+**Cost.** Nothing while the window is open. A session whose other requests are always pending does not detect the stall. The calls of blocking bodies [now bypass the window](blocked-calls-filled-the-window.md).

@@ -339,6 +339,10 @@ public final class ConsistentReader {
     unsentEntries.clear();
     ReadMode readMode = reads.size() > 1 ? ReadMode.UNLESS_QUEUED : ReadMode.ALWAYS;
     reads.forEach(read -> read.sendEntries(readMode));
+    if (queuedEntry != null
+        && context.contention.getWaitNanos(queuedEntry.key, queueStartNanos) > 0) {
+      scope.markQueued();
+    }
   }
 
   private void queueForEntry(KeyEntry entry) {
@@ -346,6 +350,7 @@ public final class ConsistentReader {
     queueStartNanos = session.getNowNanos();
     intents.updateQueueDelay(sentEntries, unsentEntries, entry, scope.deadlineNanos);
     new GrantRequest(scope, entry, this::handleGrant).sendClaim(intents);
+    scope.markQueued();
   }
 
   private void handleGrant() {

@@ -64,6 +64,7 @@ public final class CallWindow {
 
   private final DelayProbe probe;
   private final LoadMeter load;
+  private final BlockedCalls blockedCalls;
   private final StallDetector stallDetector;
   private final CommitDelay commitDelay = new CommitDelay();
   private final ShortTimeoutWindow shortTimeoutWindow = new ShortTimeoutWindow();
@@ -96,6 +97,7 @@ public final class CallWindow {
       Predicate<Runnable> virtualThreadStarter,
       IntSupplier runningCallCounter,
       LoadMeter load,
+      BlockedCalls blockedCalls,
       StallDetector stallDetector,
       Runnable openingListener) {
     this.probe =
@@ -109,6 +111,7 @@ public final class CallWindow {
             });
     this.runningCallCounter = runningCallCounter;
     this.load = load;
+    this.blockedCalls = blockedCalls;
     this.stallDetector = stallDetector;
   }
 
@@ -200,6 +203,7 @@ public final class CallWindow {
   }
 
   private void updateBounds(long nowNanos) {
+    blockedCalls.blockOverdueCalls(nowNanos);
     load.updateRates(nowNanos);
     if (load.isExcessive() && !wasExcessive && commitDelay.hasRecentSample(nowNanos)) {
       startSlowly(nowNanos);

@@ -50,9 +50,12 @@ final class LoadMeter {
     arrivalCount.incrementAndGet();
   }
 
-  /** Reports a call that has ended without a refusal or a timeout. */
-  void recordServedCall() {
-    servedCount.incrementAndGet();
+  /**
+   * Reports calls that have ended without a refusal or a timeout, or have become {@link
+   * BlockedCalls}. {@code count} is negative for those that continue.
+   */
+  void addServedCalls(int count) {
+    servedCount.addAndGet(count);
   }
 
   boolean isExcessive() {

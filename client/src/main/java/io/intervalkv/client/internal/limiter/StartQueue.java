@@ -26,9 +26,15 @@ public final class StartQueue {
   /** Exactly one of the two handlers runs. */
   public record Call(Runnable startHandler, Consumer<DatabaseOverloadedException> refusalHandler) {}
 
+  private enum Kind {
+    ASYNCHRONOUS,
+    BLOCKING,
+    NESTED
+  }
+
   private record Entry(
       Call call,
-      boolean isBlocking,
+      Kind kind,
       long arrivalNanos,
       long timeoutNanos,
       long refusalNanos,
@@ -71,7 +77,7 @@ public final class StartQueue {
 
   /** Starts {@code call} on this thread if the queue is closed. */
   public void addCall(Call call, long deadlineNanos) {
-    addEntry(call, /* isBlocking= */ false, deadlineNanos);
+    addEntry(call, Kind.ASYNCHRONOUS, deadlineNanos);
   }
 
   /**
@@ -79,16 +85,25 @@ public final class StartQueue {
    * frame of a waiting thread that gets its first exception, which costs as much as a commit.
    */
   void addBlockingCall(Call call, long deadlineNanos) {
-    addEntry(call, /* isBlocking= */ true, deadlineNanos);
+    addEntry(call, Kind.BLOCKING, deadlineNanos);
   }
 
-  private void addEntry(Call call, boolean isBlocking, long deadlineNanos) {
+  /** Like {@link #addCall}, but {@code call} goes first, and does not wait for the window. */
+  public void addNestedCall(Call call, long deadlineNanos) {
+    addEntry(call, Kind.NESTED, deadlineNanos);
+    wakeQueue();
+  }
+
+  private void addEntry(Call call, Kind kind, long deadlineNanos) {
     long nowNanos = loop.getMonotonicNanos();
-    long refusalNanos = TransactionLimiter.computeRefusalNanos(nowNanos, deadlineNanos);
+    long refusalNanos =
+        kind == Kind.NESTED
+            ? Long.MIN_VALUE
+            : TransactionLimiter.computeRefusalNanos(nowNanos, deadlineNanos);
     entries.add(
         new Entry(
             call,
-            isBlocking,
+            kind,
             nowNanos,
             deadlineNanos - nowNanos,
             refusalNanos,
@@ -143,12 +158,18 @@ public final class StartQueue {
         nowNanos = loop.getMonotonicNanos()) {
       timeoutNanos = entry.timeoutNanos;
       waitNanos = nowNanos - entry.arrivalNanos;
+      boolean isNested = entry.kind == Kind.NESTED;
       boolean isLate =
           hasBacklog
+              && !isNested
               && (nowNanos >= entry.refusalNanos
-                  || (!entry.isBlocking && shedding.isOverdue(timeoutNanos, waitNanos)));
+                  || (entry.kind == Kind.ASYNCHRONOUS
+                      && shedding.isOverdue(timeoutNanos, waitNanos)));
       boolean isStarted =
-          !isLate && !shardBacklogCheck.getAsBoolean() && window.checkOpen(timeoutNanos, nowNanos);
+          isNested
+              || (!isLate
+                  && !shardBacklogCheck.getAsBoolean()
+                  && window.checkOpen(timeoutNanos, nowNanos));
       if (isLate) {
         shedding.recordExpiry();
         hasExpiry = true;

@@ -5,6 +5,7 @@ import io.intervalkv.client.DatabaseUnavailableException;
 import io.intervalkv.client.internal.future.Futures;
 import io.intervalkv.protocol.flow.Priorities;
 import io.intervalkv.protocol.runtime.EventLoop;
+import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +82,7 @@ public final class TransactionLimiter {
 
   // Confined to the loop.
   public final AdmissionQueues queues;
+  public final BlockedCalls blockedCalls;
   public final BurstBudget burstBudget;
   public final Priorities priorities = new Priorities();
   private long largeCommitBytes;
@@ -95,27 +98,39 @@ public final class TransactionLimiter {
   private final Map<Class<?>, BodyMemory> memoryByBodyClass = new ConcurrentHashMap<>();
   private volatile boolean isClusterOverloaded;
 
+  /** The result of a thread's last blocking transaction, which must not retain its value. */
+  @SuppressWarnings("ThreadLocalUsage") // A body has a share only of its own session's window.
+  private final ThreadLocal<@Nullable WeakReference<CompletableFuture<?>>> threadResult =
+      new ThreadLocal<>();
+
   /**
    * @param virtualThreadStarter see {@link DelayProbe}
    * @param pendingRequestCounter counts the session's requests without a reply, on the loop
+   * @param meanLatencySource see {@link BlockedCalls}
    */
   public TransactionLimiter(
       EventLoop loop,
       long maxHeapBytes,
       Predicate<Runnable> virtualThreadStarter,
-      IntSupplier pendingRequestCounter) {
+      IntSupplier pendingRequestCounter,
+      LongSupplier meanLatencySource) {
     this.loop = loop;
     maxCallCount = maxHeapBytes / 2 / CALL_BYTES;
     maxValueBytes = maxHeapBytes / 4;
     load = new LoadMeter(this::hasShedBacklog, loop.getMonotonicNanos());
-    shedding = new SheddingRule(loop, load, callCount::get);
+    blockedCalls = new BlockedCalls(load, meanLatencySource, this::wakeStartQueue);
+    shedding = new SheddingRule(loop, load, this::getUnblockedCount);
     window =
         new CallWindow(
             loop,
             virtualThreadStarter,
             this::getStartedCount,
             load,
-            new StallDetector(() -> pendingRequestCounter.getAsInt() > 0 || hasAdmissionWaiters()),
+            blockedCalls,
+            new StallDetector(
+                () ->
+                    pendingRequestCounter.getAsInt() > blockedCalls.getRequestingCount()
+                        || hasAdmissionWaiters()),
             this::wakeStartQueue);
     startQueue = new StartQueue(loop, shedding, window, queuedCallCount, () -> hasEnoughWaiters(0));
     queues = new AdmissionQueues(loop, shedding, window, startQueue);
@@ -201,6 +216,26 @@ public final class TransactionLimiter {
     return Math.max(MIN_SHEDDING_QUEUE_COUNT, getRunningCount() / 4);
   }
 
+  /**
+   * Accepts a call from the body of a blocking transaction, and returns false for any other call,
+   * or without memory. That body has its share of the window, and waits for this call, which
+   * therefore neither waits nor is shed. Must not be called on the loop, which any blocking caller
+   * may run.
+   */
+  public boolean tryAcceptNestedCall(CompletableFuture<?> result, @Nullable BodyMemory memory) {
+    if (!isInBlockingBody() || isFull(memory)) {
+      return false;
+    }
+    countCall(result, memory);
+    return true;
+  }
+
+  private boolean isInBlockingBody() {
+    WeakReference<CompletableFuture<?>> reference = threadResult.get();
+    CompletableFuture<?> result = reference == null ? null : reference.get();
+    return result != null && !result.isDone();
+  }
+
   /** Returns whether a new call may bypass the {@link StartQueue}. Must precede its acceptance. */
   public boolean canStartAtOnce(long deadlineNanos) {
     return queuedCallCount.get() == 0
@@ -219,6 +254,13 @@ public final class TransactionLimiter {
       BodyMemory memory,
       long deadlineNanos,
       Runnable acceptanceListener) {
+    if (tryAcceptNestedCall(result, memory)) {
+      acceptanceListener.run();
+      return null;
+    }
+    if (!isInBlockingBody()) {
+      threadResult.set(new WeakReference<>(result));
+    }
     // One check decides, because another thread can take the free memory before a second one.
     boolean isFull = isFull(memory);
     if (isFull) {
@@ -255,7 +297,7 @@ public final class TransactionLimiter {
     result.handle(
         (value, error) -> {
           if (!(error instanceof DatabaseUnavailableException)) {
-            load.recordServedCall();
+            load.addServedCalls(1);
           }
           return addCalls(memory, -1);
         });
@@ -309,7 +351,7 @@ public final class TransactionLimiter {
   }
 
   private boolean hasShedBacklog() {
-    return shedding.isShedding() && getRunningCount() < callCount.get();
+    return shedding.isShedding() && getRunningCount() < getUnblockedCount();
   }
 
   private boolean hasAdmissionWaiters() {
@@ -326,7 +368,11 @@ public final class TransactionLimiter {
   }
 
   private int getRunningCount() {
-    return callCount.get() - queuedCallCount.get() - queues.getWaiterCount();
+    return getUnblockedCount() - queuedCallCount.get() - queues.getWaiterCount();
+  }
+
+  private int getUnblockedCount() {
+    return callCount.get() - blockedCalls.getCallCount();
   }
 
   private boolean addCalls(@Nullable BodyMemory memory, int count) {

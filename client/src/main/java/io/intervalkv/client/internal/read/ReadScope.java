@@ -2,6 +2,7 @@ package io.intervalkv.client.internal.read;
 
 import io.intervalkv.client.SessionToken;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.client.internal.limiter.BlockedCalls;
 import io.intervalkv.client.internal.session.ClockLagRetry;
 import io.intervalkv.client.internal.session.Replies;
 import io.intervalkv.client.internal.session.Session;
@@ -23,6 +24,7 @@ public abstract class ReadScope {
   public final Session session;
   public final TransactionOptions options;
   public long deadlineNanos;
+  private final BlockedCalls.Wait wait;
   private int pendingRequestCount;
   private boolean isCancelled;
 
@@ -30,6 +32,7 @@ public abstract class ReadScope {
     this.session = session;
     this.options = options;
     this.deadlineNanos = deadlineNanos;
+    this.wait = session.getLimiter().blockedCalls.createWait();
   }
 
   /** Returns the lowest version at which a shard may serve a read of the latest state. */
@@ -63,6 +66,14 @@ public abstract class ReadScope {
 
   public final void cancelRequests() {
     isCancelled = true;
+    wait.endWait();
+  }
+
+  /** Reports that a pending request is in the queue of a contended key. */
+  public final void markQueued() {
+    if (hasPendingRequests() && !isCancelled) {
+      wait.markBlocked();
+    }
   }
 
   /**
@@ -116,8 +127,10 @@ public abstract class ReadScope {
         return;
       }
       lastRequest = request;
-      scope.pendingRequestCount++;
       sendNanos = session.getNowNanos();
+      if (scope.pendingRequestCount++ == 0) {
+        scope.wait.startRequests(sendNanos);
+      }
       if (session.isClosed() || sendNanos >= scope.deadlineNanos) {
         handleTimeout("no time remains");
       } else {
@@ -133,6 +146,7 @@ public abstract class ReadScope {
     private void finishRequest() {
       // The call has waited for the last reply, so the earlier ones need no clock read.
       if (--scope.pendingRequestCount == 0 && !scope.isCancelled) {
+        scope.wait.endWait();
         scope.session.recordStep(Phase.READ, sendNanos, shardId, null, scope.options.tag(), null);
       }
     }

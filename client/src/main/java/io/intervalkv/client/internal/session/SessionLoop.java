@@ -48,7 +48,8 @@ abstract class SessionLoop {
             limiterScope,
             maxHeapBytes,
             access.virtualThreadStarter(),
-            router::getPendingRequestCount);
+            router::getPendingRequestCount,
+            router::getMeanLatencyNanos);
   }
 
   public long getNowNanos() {
@@ -124,6 +125,10 @@ abstract class SessionLoop {
       long deadlineNanos) {
     if (isClosed()) {
       call.startHandler().run();
+      return;
+    }
+    if (!isLoopThread() && limiter.tryAcceptNestedCall(result, memory)) {
+      limiter.startQueue.addNestedCall(call, deadlineNanos);
       return;
     }
     boolean canStart = isLoopThread() && limiter.canStartAtOnce(deadlineNanos);

@@ -2,6 +2,7 @@ package io.intervalkv.client.internal.transaction;
 
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.internal.attempt.AttemptContext;
+import io.intervalkv.client.internal.limiter.BlockedCalls;
 import io.intervalkv.client.internal.session.Session;
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.Comparator;
@@ -97,6 +98,7 @@ final class RetryBudget {
   private void removeWaiter(Waiter waiter) {
     TreeSet<Waiter> waiters = Objects.requireNonNull(waitersByCause.get(waiter.cause));
     waiters.remove(waiter);
+    waiter.wait.endWait();
     if (waiters.isEmpty()) {
       waitersByCause.remove(waiter.cause);
     }
@@ -123,11 +125,13 @@ final class RetryBudget {
     final Object cause;
     final Runnable retry;
     final EventLoop.Timer timer;
+    final BlockedCalls.Wait wait = session.getLimiter().blockedCalls.createWait();
 
     Waiter(AttemptContext context, Object cause, Runnable retry, Runnable timeoutHandler) {
       this.cause = cause;
       this.startMicros = context.getStartMicros();
       this.retry = retry;
+      wait.markBlocked();
       this.timer =
           session.schedule(
               session.getRemainingNanos(context.getDeadlineNanos()),

@@ -20,7 +20,7 @@ class BlockingAcceptanceTest {
     ManualEventLoop loop = new ManualEventLoop();
     TransactionLimiter limiter =
         new TransactionLimiter(
-            addConcurrentTasks(loop), /* maxHeapBytes= */ 2048, task -> false, () -> 1);
+            addConcurrentTasks(loop), /* maxHeapBytes= */ 2048, task -> false, () -> 1, () -> 0);
     TransactionLimiter.BodyMemory memory = limiter.getBodyMemory(getClass());
     concurrentTasks.add(() -> limiter.countCall(new CompletableFuture<>(), memory));
 
@@ -35,7 +35,8 @@ class BlockingAcceptanceTest {
   @Test
   void refusesAQueuedCallWhoseThreadResumesAfterItsDeadline() {
     ManualEventLoop loop = new ManualEventLoop();
-    TransactionLimiter limiter = new TransactionLimiter(loop, 1 << 30, task -> false, () -> 1);
+    TransactionLimiter limiter =
+        new TransactionLimiter(loop, 1 << 30, task -> false, () -> 1, () -> 0);
     long deadlineNanos = loop.getNanosAfterMillis(10_000);
     limiter.startQueue.addCall(new StartQueue.Call(() -> {}, refusal -> {}), deadlineNanos);
 

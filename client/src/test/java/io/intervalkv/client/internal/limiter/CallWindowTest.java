@@ -24,6 +24,7 @@ class CallWindowTest {
           task -> false,
           commits::size,
           load,
+          new BlockedCalls(load, () -> 0, () -> {}),
           new StallDetector(() -> !commits.isEmpty()),
           () -> {});
   private int shardCount = 8;
@@ -119,7 +120,7 @@ class CallWindowTest {
       while (!commits.isEmpty() && commits.element().endNanos() <= nowNanos) {
         Commit commit = commits.remove();
         window.recordCommit(commit.latencyNanos(), commit.shardMask());
-        load.recordServedCall();
+        load.addServedCalls(1);
       }
       if (millis % intervalMillis == 0) {
         load.recordArrival();

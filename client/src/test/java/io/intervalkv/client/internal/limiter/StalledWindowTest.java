@@ -18,7 +18,7 @@ class StalledWindowTest {
   void startsQueuedCallsOnlyIfTheRunningOnesWaitForTheApplication(
       int pendingRequestCount, int expectedStartedCount) {
     TransactionLimiter limiter =
-        new TransactionLimiter(loop, 1 << 30, probe -> true, () -> pendingRequestCount);
+        new TransactionLimiter(loop, 1 << 30, probe -> true, () -> pendingRequestCount, () -> 0);
     submitCall(limiter);
     loop.advanceMillis(10);
     for (int index = 0; index < 8; index++) {

@@ -20,7 +20,7 @@ class TransactionLimiterTest {
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final TransactionLimiter limiter =
-      new TransactionLimiter(loop, 2048L * MAX_CALL_COUNT, task -> false, () -> 1);
+      new TransactionLimiter(loop, 2048L * MAX_CALL_COUNT, task -> false, () -> 1, () -> 0);
   private final ArrayDeque<CompletableFuture<Boolean>> openCalls = new ArrayDeque<>();
   private final List<Integer> startedIndexes = new ArrayList<>();
   private int refusedCount;
