@@ -3,6 +3,8 @@ package io.intervalkv.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.intervalkv.protocol.codec.FormatRange;
+import java.time.Duration;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
@@ -64,6 +66,33 @@ class OutageIsolationTest extends ScriptedSessionFixture {
     loop.advanceMillis(2000);
     assertThat(commitPuts(database.beginTransaction(), KEY_1, KEY_2)).isNotDone();
     takeCall(Prepare.class, 2);
+  }
+
+  @Test
+  void detectsAnOutageFromACommitWithAShortTimeout() {
+    serveFirstShard();
+    TransactionOptions options = TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(200));
+    var firstCommit = commitPuts(database.beginTransaction(options), KEY_1, KEY_2);
+    loop.advanceMillis(2000);
+    assertThat(getResult(firstCommit)).isInstanceOf(CommitResult.Unknown.class);
+    cluster.calls.clear();
+
+    assertAbortsWithoutPrepare(commitPuts(database.beginTransaction(options), KEY_1, KEY_2));
+  }
+
+  @Test
+  void confirmsTheParticipantsOnlyIfEachHasJustReplied() {
+    cluster.replyFormatVersion = FormatRange.VERSION_7;
+    answerReadsOf(1, 2);
+    getResult(database.beginTransaction().getAllAsync(List.of(KEY_1, KEY_2)));
+    var _ = commitPuts(database.beginTransaction(), KEY_1, KEY_2);
+    assertThat(answerState(Prepare.class, 1, createVote(5)).areParticipantsConfirmed()).isTrue();
+    answerState(Prepare.class, 2, createVote(5));
+
+    loop.advanceMillis(300);
+    getResult(database.beginTransaction().getAsync(KEY_1));
+    var _ = commitPuts(database.beginTransaction(), KEY_1, KEY_2);
+    assertThat(answerState(Prepare.class, 1, createVote(5)).areParticipantsConfirmed()).isFalse();
   }
 
   @Test

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 1 and 2 of 4 stop, so each other loop has shards with and without a majority. */
 class LeaderlessShardTest {
@@ -56,9 +55,6 @@ class LeaderlessShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A session does not probe a participant that it only writes, so the others vote",
-      withExceptions = AssertionError.class)
   void writesAHealthyKeyAfterACommitOfASessionThatHasNotSeenTheOutage() {
     assertHealthyKeyStaysWritable(/* readsUnavailableKey= */ false);
   }

@@ -169,6 +169,8 @@ public sealed interface Request extends Encodable {
    * @param intentOwnerId the attempt's {@link IntentClaim#ownerId}, whose intents on this shard end
    *     with the vote, or {@link IntentClaim#NO_OWNER}
    * @param deferredReads null in the request to a deferred participant itself
+   * @param areParticipantsConfirmed whether each participant has just replied to the client, which
+   *     overrides a leader's suspicion of an outage. Format 6 omits it.
    */
   record Prepare(
       AttemptId id,
@@ -182,8 +184,38 @@ public sealed interface Request extends Encodable {
       List<ScanAccess> scans,
       long intentOwnerId,
       TransactionTag tag,
-      @Nullable DeferredReads deferredReads)
+      @Nullable DeferredReads deferredReads,
+      boolean areParticipantsConfirmed)
       implements Request {
+    public Prepare(
+        AttemptId id,
+        int decisionFunctionVersion,
+        int[] participants,
+        long sessionVersion,
+        long startMicros,
+        int attemptNumber,
+        int transactionBytes,
+        List<KeyAccess> accesses,
+        List<ScanAccess> scans,
+        long intentOwnerId,
+        TransactionTag tag,
+        @Nullable DeferredReads deferredReads) {
+      this(
+          id,
+          decisionFunctionVersion,
+          participants,
+          sessionVersion,
+          startMicros,
+          attemptNumber,
+          transactionBytes,
+          accesses,
+          scans,
+          intentOwnerId,
+          tag,
+          deferredReads,
+          /* areParticipantsConfirmed= */ false);
+    }
+
     public Prepare(
         AttemptId id,
         int decisionFunctionVersion,
@@ -212,7 +244,8 @@ public sealed interface Request extends Encodable {
 
     @Override
     public void encode(BinaryWriter writer) {
-      writer.writeByte(3);
+      writer.writeByte(
+          areParticipantsConfirmed && writer.getFormatVersion() >= FormatRange.VERSION_7 ? 15 : 3);
       id.encode(writer);
       writer.writeVarLong(decisionFunctionVersion);
       writer.writeIntArray(participants);

@@ -36,7 +36,7 @@ final class RequestDecoder {
               reader.readVarInt(),
               TransactionTag.decode(reader),
               type == 28 ? reader.readList(BinaryReader::readVarInt) : List.of());
-      case 3 -> decodePrepare(reader);
+      case 3, 15 -> decodePrepare(reader, /* areParticipantsConfirmed= */ type == 15);
       case 4 ->
           new Request.Decide(
               AttemptId.decode(reader),
@@ -145,7 +145,7 @@ final class RequestDecoder {
     };
   }
 
-  private static Request.Prepare decodePrepare(BinaryReader reader) {
+  private static Request.Prepare decodePrepare(BinaryReader reader, boolean areParticipantsConfirmed) {
     AttemptId id = AttemptId.decode(reader);
     int decisionFunctionVersion = reader.readVarInt();
     return new Request.Prepare(
@@ -160,6 +160,7 @@ final class RequestDecoder {
         reader.readList(ScanAccess::decode, Limits.MAX_TRANSACTION_KEY_COUNT),
         reader.readLong(),
         TransactionTag.decode(reader),
-        DeferredReads.decode(reader, decisionFunctionVersion));
+        DeferredReads.decode(reader, decisionFunctionVersion),
+        areParticipantsConfirmed);
   }
 }

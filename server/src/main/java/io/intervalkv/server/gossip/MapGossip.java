@@ -53,6 +53,7 @@ public final class MapGossip {
 
   private ClusterMap map;
   private long lastAcceptNanos;
+  private Consumer<List<Integer>> outageListener = _ -> {};
 
   /**
    * @param mapListener receives later maps, which take effect here with {@link #spreadMap}
@@ -98,9 +99,18 @@ public final class MapGossip {
   public void contactUnresponsiveNodes(List<Integer> nodeIds) {
     for (Integer otherId : nodeIds) {
       if (map.hasNode(otherId) && contactedNodeIds.add(otherId)) {
-        startExchange(map.getNode(otherId).address(), () -> contactedNodeIds.remove(otherId));
+        startExchange(map.getNode(otherId).address(), List.of(), () -> contactedNodeIds.remove(otherId));
       }
     }
+  }
+
+  /** Calls {@code listener} with the shard ids of each {@link #sendOutageReport} to this node. */
+  public void setOutageListener(Consumer<List<Integer>> listener) {
+    outageListener = listener;
+  }
+
+  void sendOutageReport(NodeAddress address, List<Integer> suspectedShardIds) {
+    startExchange(address, suspectedShardIds, () -> {});
   }
 
   public ClusterMap getMap() {
@@ -177,10 +187,10 @@ public final class MapGossip {
   }
 
   private void startExchange(NodeAddress address) {
-    startExchange(address, () -> {});
+    startExchange(address, List.of(), () -> {});
   }
 
-  private void startExchange(NodeAddress address, Runnable onClose) {
+  private void startExchange(NodeAddress address, List<Integer> suspectedShardIds, Runnable onClose) {
     Exchange exchange = new Exchange(true, onClose);
     Handshake handshake =
         new Handshake(
@@ -189,7 +199,7 @@ public final class MapGossip {
             Endpoints.createEndpoint(nodeId, 0),
             Endpoints.NONE);
     exchange.connection = connector.connect(address, handshake, exchange);
-    exchange.connection.send(new GossipFrame(map.getEpoch(), null));
+    exchange.connection.send(new GossipFrame(map.getEpoch(), null, suspectedShardIds));
   }
 
   /** The side that receives the last frame closes the connection. */
@@ -217,6 +227,9 @@ public final class MapGossip {
       }
       if (frame.map() != null) {
         mapListener.accept(frame.map());
+      }
+      if (!frame.suspectedShardIds().isEmpty()) {
+        outageListener.accept(frame.suspectedShardIds());
       }
     }
 

@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds what the leaders of one event loop spend on participants that do not answer: the pending
  * requests of resolvers, the recoveries of live clients' votes, and the memory of undecided votes
- * and unsettled adds.
+ * and unsettled adds. It also tracks the suspected outages, into which no new vote may go.
  */
 public final class ParticipantMonitor {
   public static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Equals the time after which a session takes a shard for unavailable. */
+  public static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Each participant has its own limit, so an unavailable one delays no other recovery. */
   private static final int MAX_PENDING_COUNT = 256;
@@ -27,6 +30,18 @@ public final class ParticipantMonitor {
   /** The added delay falls by 1 s in this many seconds. */
   private static final int DECAY_FACTOR = 2;
 
+  /** Nodes repeat the report of an outage well within this time. */
+  private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** What a leader knows about the other participants of a prepare request, from best to worst. */
+  public enum Availability {
+    PRESUMED,
+    /** A participant is suspected, and its probe is pending. */
+    SUSPECTED,
+    /** A participant has not answered its probe for {@link #PROBE_TIMEOUT_NANOS}. */
+    UNAVAILABLE
+  }
+
   private static final class Participant {
     int pendingCount;
 
@@ -35,6 +50,22 @@ public final class ParticipantMonitor {
 
     long nextProbeNanos = Long.MIN_VALUE;
     long lastTimeoutNanos;
+
+    /** Any reply ends the suspicion earlier. */
+    long suspicionEndNanos = Long.MIN_VALUE;
+
+    /** Since when the probes of a suspicion have had no reply; null while none is pending. */
+    @Nullable Long probeStartNanos;
+
+    /** When a prepare request last needed the result of those probes. */
+    long lastUseNanos;
+
+    boolean isSuspected(long nowNanos) {
+      return nowNanos < suspicionEndNanos
+          || (pendingCount > 0
+              && silenceStartNanos != null
+              && nowNanos - silenceStartNanos > SILENCE_NANOS);
+    }
   }
 
   private final EventLoop loop;
@@ -121,6 +152,50 @@ public final class ParticipantMonitor {
     return haveAllReplied;
   }
 
+  /** Records the report of an outage. A wrong one delays a prepare request by one probe. */
+  public void suspectShard(int shardId) {
+    getParticipant(shardId).suspicionEndNanos = loop.getMonotonicNanos() + SUSPICION_NANOS;
+  }
+
+  /**
+   * Returns the worst availability of {@code shardIds} other than {@code localShardId}.
+   *
+   * @param probeSender probes a suspected shard, and calls {@link #finishProbe} after the result
+   */
+  public Availability checkAvailability(int[] shardIds, int localShardId, IntConsumer probeSender) {
+    long nowNanos = loop.getMonotonicNanos();
+    Availability availability = Availability.PRESUMED;
+    for (int shardId : shardIds) {
+      Participant participant = participantsByShardId.get(shardId);
+      if (participant == null || shardId == localShardId || !participant.isSuspected(nowNanos)) {
+        continue;
+      }
+      participant.lastUseNanos = nowNanos;
+      Long startNanos = participant.probeStartNanos;
+      if (startNanos == null) {
+        participant.probeStartNanos = nowNanos;
+        probeSender.accept(shardId);
+      }
+      if (startNanos != null && nowNanos - startNanos >= PROBE_TIMEOUT_NANOS) {
+        availability = Availability.UNAVAILABLE;
+      } else if (availability == Availability.PRESUMED) {
+        availability = Availability.SUSPECTED;
+      }
+    }
+    return availability;
+  }
+
+  /** Returns whether the caller must repeat the probe, so that it detects the end of the outage. */
+  public boolean finishProbe(int shardId) {
+    Participant participant = getParticipant(shardId);
+    long nowNanos = loop.getMonotonicNanos();
+    if (!participant.isSuspected(nowNanos)
+        || nowNanos - participant.lastUseNanos >= SUSPICION_NANOS) {
+      participant.probeStartNanos = null;
+    }
+    return participant.probeStartNanos != null;
+  }
+
   private Participant probeIfDue(int shardId, long nowNanos, IntConsumer probeSender) {
     Participant participant = getParticipant(shardId);
     if (participant.pendingCount == 0 && nowNanos >= participant.nextProbeNanos) {
@@ -153,12 +228,17 @@ public final class ParticipantMonitor {
     long nowNanos = loop.getMonotonicNanos();
     participant.silenceStartNanos = --participant.pendingCount == 0 ? null : nowNanos;
     participant.nextProbeNanos = nowNanos + SILENCE_NANOS;
+    participant.suspicionEndNanos = Long.MIN_VALUE;
+    if (participant.probeStartNanos != null) {
+      participant.probeStartNanos = nowNanos;
+    }
   }
 
   public void recordTimeout(int shardId) {
     Participant participant = getParticipant(shardId);
     participant.pendingCount--;
     participant.lastTimeoutNanos = loop.getMonotonicNanos();
+    suspectShard(shardId);
   }
 
   private Participant getParticipant(int shardId) {

@@ -34,6 +34,7 @@ final class MetadataService implements LeaderService {
   public void handleRequest(Request request, Responder responder) {
     if (request instanceof Request.ReportResolved report) {
       tree.recordReport(report);
+      tree.visitSilentChildren(context.getEventLoop().getMonotonicNanos(), context::reportOutage);
       context.observeLoggedTime(report.loggedMicros());
       responder.sendReply(
           new Reply.WatermarkReply(tree.computeMinimumMicros(), context.getPastClusterMicros()));

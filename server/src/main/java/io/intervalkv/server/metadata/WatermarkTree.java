@@ -1,5 +1,7 @@
 package io.intervalkv.server.metadata;
 
+import java.util.function.IntConsumer;
+import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
@@ -21,8 +23,12 @@ public final class WatermarkTree {
   private static final int MIN_CHILD_COUNT = 3;
   private static final int MAX_CHILD_COUNT = 16;
 
+  private static final long MAX_SILENCE_NANOS =
+      2 * ShardSettings.DEFAULT.maintenanceInterval().toNanos();
+
   private final int parentId;
   private final Map<Integer, Long> reportsByChildId = new TreeMap<>();
+  private final Map<Integer, Long> silenceStartNanosByChildId = new TreeMap<>();
 
   public WatermarkTree(ClusterMap map, int shardId) {
     List<Integer> descendantIds = map.getDataShards().stream().map(ShardInfo::shardId).toList();
@@ -65,9 +71,23 @@ public final class WatermarkTree {
 
   /** Returns false, and records nothing, if {@code report} is not from a child. */
   public boolean recordReport(Request.ReportResolved report) {
+    silenceStartNanosByChildId.remove(report.shardId());
     return reportsByChildId.computeIfPresent(
             report.shardId(), (_, micros) -> Math.max(micros, report.resolvedBeforeMicros()))
         != null;
+  }
+
+  /**
+   * Passes each child that has stopped reporting to {@code visitor}. Its silence counts from the
+   * first call after its last report, so each report must be followed by a call.
+   */
+  public void visitSilentChildren(long nowNanos, IntConsumer visitor) {
+    for (int childId : reportsByChildId.keySet()) {
+      long startNanos = silenceStartNanosByChildId.computeIfAbsent(childId, _ -> nowNanos);
+      if (nowNanos - startNanos > MAX_SILENCE_NANOS) {
+        visitor.accept(childId);
+      }
+    }
   }
 
   /** Returns the minimum of all descendants, or {@link Long#MAX_VALUE} if there is none. */

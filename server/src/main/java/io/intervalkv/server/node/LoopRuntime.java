@@ -73,6 +73,7 @@ final class LoopRuntime
   private final List<ReplicaDriver> replicas;
   private final HealthReporter healthReporter;
 
+  private final MajorityMonitor majorityMonitor;
   private final DamageMonitor damageMonitor;
   private final DiskSpaceMonitor diskSpaceMonitor;
   private final Map<String, long[]> counters = new HashMap<>();
@@ -144,6 +145,7 @@ final class LoopRuntime
     this.replicas = hostedReplicas.getReplicas();
     this.healthReporter =
         new HealthReporter(this, replicas, tuning.membership().rebuildDelay(), node::isReachable);
+    this.majorityMonitor = new MajorityMonitor(this, replicas);
     this.diskSpaceMonitor =
         new DiskSpaceMonitor(
             this, replicas, resources, node.getLoopCount(), node.writtenBytesPerSecond);
@@ -232,6 +234,7 @@ final class LoopRuntime
     }
 
     healthReporter.tick(nowNanos);
+    majorityMonitor.tick(nowNanos);
 
     damageMonitor.tick(nowNanos);
     storage.flushIfRequired(
@@ -405,6 +408,11 @@ final class LoopRuntime
   @Override
   public long getRoundTripNanos() {
     return peerMonitor.getRoundTripNanos();
+  }
+
+  @Override
+  public void reportOutage(int shardId) {
+    node.reportOutage(shardId);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.intervalkv.server.node;
 
+import io.intervalkv.server.gossip.OutageGossip;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -73,6 +74,7 @@ public final class Node {
   private final ClusterFormation formation;
   private @Nullable NodeRecordUpdater recordUpdater;
   private @Nullable MapGossip gossip;
+  private @Nullable OutageGossip outageGossip;
   private @Nullable TimeExchange timeExchange;
 
   public Node(NodeConfig config, NodeEnvironment environment) {
@@ -181,6 +183,9 @@ public final class Node {
             config.cluster().contacts(),
             config.tuning().membership().gossipInterval(),
             recordUpdater::offerMap);
+    outageGossip =
+        new OutageGossip(first.eventLoop(), joinedRecord.nodeId(), gossip, this::suspectShards);
+    gossip.setOutageListener(outageGossip::handleReport);
     gossip.start();
     timeExchange =
         new TimeExchange(
@@ -234,6 +239,17 @@ public final class Node {
   /** Called on any loop, once the node has joined its cluster. */
   void contactUnresponsiveNodes(List<Integer> nodeIds) {
     executeOnFirstLoop(() -> Objects.requireNonNull(gossip).contactUnresponsiveNodes(nodeIds));
+  }
+
+  /** Called on any loop, once the node has joined its cluster. */
+  void reportOutage(int shardId) {
+    executeOnFirstLoop(() -> Objects.requireNonNull(outageGossip).reportOutage(shardId));
+  }
+
+  private void suspectShards(List<Integer> shardIds) {
+    for (NodeLoop loop : loops) {
+      loop.getEventLoop().execute(() -> loop.suspectShards(shardIds));
+    }
   }
 
   /** Called on loop 0, once the node has joined its cluster. */

@@ -161,6 +161,12 @@ final class NodeLoop implements Acceptor {
   /**
    * A loop that is still opening its storage receives {@code map} after a later gossip exchange.
    */
+  void suspectShards(List<Integer> shardIds) {
+    if (runtime != null) {
+      shardIds.forEach(runtime.getParticipantMonitor()::suspectShard);
+    }
+  }
+
   void updateRouter(ClusterMap map) {
     if (runtime != null) {
       runtime.updateRouter(map);

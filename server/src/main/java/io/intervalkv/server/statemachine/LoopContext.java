@@ -54,6 +54,9 @@ public interface LoopContext {
   /** Returns the smoothed network round trip to a typical responsive peer. */
   long getRoundTripNanos();
 
+  /** Tells all nodes that the shard, and those on the same nodes, may have no leader. */
+  default void reportOutage(int shardId) {}
+
   LoopDiagnostics getDiagnostics();
 
   /** Counts an event, for the node's status and the simulator's coverage report. */

@@ -2,6 +2,7 @@ package io.intervalkv.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CrcSuffix;
@@ -416,7 +417,10 @@ final class ShardHarness implements ShardContext, ShardRequester, BlockingExecut
             0,
             List.of(accesses),
             scans,
-            claim == null ? IntentClaim.NO_OWNER : claim.ownerId()));
+            claim == null ? IntentClaim.NO_OWNER : claim.ownerId(),
+            TransactionTag.NONE,
+            /* deferredReads= */ null,
+            /* areParticipantsConfirmed= */ true));
   }
 
   /** Returns the claim of a transaction that starts now, after all earlier ones. */

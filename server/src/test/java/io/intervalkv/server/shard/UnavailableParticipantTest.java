@@ -204,6 +204,29 @@ class UnavailableParticipantTest {
   }
 
   @Test
+  void rejectsUnconfirmedPreparesUntilASuspectedParticipantReplies() {
+    shard.participantMonitor.suspectShard(OTHER_SHARD_ID);
+    Call firstPrepare = sendUnconfirmedPrepare();
+    shard.advanceMillis(950);
+    assertThat(firstPrepare.reply).isNull();
+    shard.advanceMillis(100);
+    assertThat(firstPrepare.getAbortReason()).isEqualTo(AbortReason.SHARD_UNAVAILABLE);
+    assertThat(shard.sentRequests).hasSize(1);
+
+    shard.sentRequests.getFirst().handler().handleTimeout("no reply");
+    assertThat(sendUnconfirmedPrepare().getAbortReason()).isEqualTo(AbortReason.SHARD_UNAVAILABLE);
+    assertThat(shard.getUndecidedCount()).isZero();
+
+    shard.sentRequests.get(1).handler().handleReply(new Reply.VersionReply(1));
+    assertThat(sendUnconfirmedPrepare().getState()).isInstanceOf(Vote.class);
+  }
+
+  private Call sendUnconfirmedPrepare() {
+    return sendPrepare(
+        shard.createHomeId(), createWrite(shard.createKey(), VALUE), 1, OTHER_SHARD_ID);
+  }
+
+  @Test
   void resolvesOtherVotesWhileManyWait() {
     shard.participantMonitor = new ParticipantMonitor(shard.loop, Long.MAX_VALUE);
     shard.changeLeader();

@@ -57,6 +57,9 @@ final class ShardRoute {
   /** Whether the shard was unavailable when its last request expired. */
   private boolean wasUnavailable;
 
+  /** See {@link ShardRouter#suspectShard}. */
+  long suspicionEndNanos = Long.MIN_VALUE;
+
   /** Whether the {@link SweepTimer} lists this route. */
   boolean isActive;
 

@@ -45,6 +45,8 @@ public final class ShardRouter implements ShardRequester {
    */
   private static final long INFORMED_MAP_SEARCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long SUSPICION_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   /** A healthy leader replies meanwhile, and so ends the silence of its route. */
   private static final long ABANDONED_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -310,6 +312,24 @@ public final class ShardRouter implements ShardRequester {
         .hasReplySince(loop.getMonotonicNanos() - extendTimeout(UNAVAILABLE_DELAY_NANOS));
   }
 
+  /** Returns whether the shard has answered so recently that a commit may rely on it. */
+  public boolean isShardConfirmed(int shardId) {
+    return getRoute(shardId)
+        .hasReplySince(loop.getMonotonicNanos() - extendTimeout(PROBE_DELAY_NANOS));
+  }
+
+  /**
+   * Records that a leader may have rejected a commit because of this shard. Replies do not end the
+   * suspicion, because that leader may be the only one that cannot reach the shard.
+   */
+  public void suspectShard(int shardId) {
+    getRoute(shardId).suspicionEndNanos = loop.getMonotonicNanos() + SUSPICION_NANOS;
+  }
+
+  public boolean isShardSuspected(int shardId) {
+    return loop.getMonotonicNanos() < getRoute(shardId).suspicionEndNanos;
+  }
+
   /** Sends a request that only a leader answers, and that times out if the shard is unavailable. */
   public void probeShard(int shardId, long deadlineNanos, ReplyHandler handler) {
     long timeoutNanos = computeUnavailableDelayNanos(getRoute(shardId));
@@ -509,7 +529,7 @@ public final class ShardRouter implements ShardRequester {
     for (ShardRoute route : List.copyOf(sweepTimer.getActiveRoutes())) {
       if (route.hasRequests()) {
         route.recordLeaderProgress(nowNanos);
-        probeIfSilent(route, nowNanos);
+        probeIfSilent(route, PROBE_DELAY_NANOS, nowNanos);
         searchMapIfSilent(route, nowNanos);
         route.sweepRequests(nowNanos, expiredRequests);
         routeCount += isUnavailable(route) ? 1 : 0;
@@ -521,6 +541,10 @@ public final class ShardRouter implements ShardRequester {
     for (PendingRequest request : expiredRequests) {
       linkDelay.recordExpiry(request);
       request.handler.handleTimeout(request.route.describeErrors(request));
+      // Otherwise each timeout below the probe delay would end the silence.
+      if (request.request instanceof Request.Prepare) {
+        probeIfSilent(request.route, /* delayNanos= */ 0, nowNanos);
+      }
     }
     for (PendingRequest request : expiredRequests) {
       if (!request.route.hasRequests()) {
@@ -542,11 +566,11 @@ public final class ShardRouter implements ShardRequester {
     }
   }
 
-  private void probeIfSilent(ShardRoute route, long nowNanos) {
+  private void probeIfSilent(ShardRoute route, long delayNanos, long nowNanos) {
     int shardId = route.getShardId();
     if (sourceEndpoint != Endpoints.NONE
         || shardId == ClusterMap.METADATA_SHARD_ID
-        || route.getSilenceNanos(nowNanos) < PROBE_DELAY_NANOS + route.getExpectedDelayNanos()
+        || route.getSilenceNanos(nowNanos) < delayNanos + route.getExpectedDelayNanos()
         || !map.hasShard(shardId)) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal.attempt;
 
+import java.util.OptionalInt;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.internal.future.CommitGate;
@@ -34,6 +35,9 @@ public abstract class AttemptState {
 
   /** The attempt commits only if its id was created before this cluster time. */
   public volatile long idDeadlineMicros = Long.MAX_VALUE;
+
+  /** The shard whose outage has aborted the commit before its prepare requests, if any. */
+  public OptionalInt unavailableShardId = OptionalInt.empty();
 
   private volatile @Nullable TransactionId id;
   private boolean areCallsCancelled;

@@ -1,5 +1,6 @@
 package io.intervalkv.client.internal.commit;
 
+import java.util.OptionalInt;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.internal.attempt.AccessSet;
@@ -48,6 +49,9 @@ final class CommitCoordinator {
   /** No shard knows the decision yet. */
   private static final int NO_SHARD_ID = -1;
 
+  private static final Decision OUTAGE_REJECTION =
+      new ParticipantState.Aborted(AbortReason.SHARD_UNAVAILABLE, null);
+
   private final AttemptState attempt;
   private final Session session;
   private final TransactionId id;
@@ -68,6 +72,11 @@ final class CommitCoordinator {
 
   private long maxUndeferrableLower;
   private @Nullable DecisionFunction function;
+
+  /** Leaders probably reject such a commit unless all participants are confirmed. */
+  private boolean hasSuspectedParticipant;
+
+  private boolean areParticipantsConfirmed = true;
   private boolean isSecondRoundPossible;
   private boolean isQueryingOutcome;
   private boolean isCompleted;
@@ -94,6 +103,9 @@ final class CommitCoordinator {
   }
 
   void sendPrepares() {
+    for (int shardId : shardIds) {
+      hasSuspectedParticipant |= session.getRouter().isShardSuspected(shardId);
+    }
     probeParticipants(participants.iterator());
   }
 
@@ -172,7 +184,9 @@ final class CommitCoordinator {
     }
     while (shardIds.length > 1 && participants.hasNext()) {
       Participant participant = participants.next();
+      participant.isConfirmed = session.getRouter().isShardConfirmed(participant.shardId);
       if (participant.needsProbe()) {
+        participant.isConfirmed = true;
         session
             .getRouter()
             .probeShard(
@@ -182,15 +196,17 @@ final class CommitCoordinator {
                     reply -> probeParticipants(participants),
                     error ->
                         completeCommit(
-                            Objects.requireNonNullElse(
-                                findRefusal(), createUnavailableResult(participant.shardId)))));
+                            Objects.requireNonNullElseGet(
+                                findRefusal(), () -> recordOutage(participant.shardId)))));
         return;
       }
+      areParticipantsConfirmed &= participant.isConfirmed;
     }
     startFirstRound();
   }
 
-  private static CommitResult createUnavailableResult(int shardId) {
+  private CommitResult recordOutage(int shardId) {
+    attempt.unavailableShardId = OptionalInt.of(shardId);
     return new CommitResult.Aborted(
         AbortReason.SHARD_UNAVAILABLE, null, "shard " + shardId + " has no reachable leader");
   }
@@ -230,7 +246,7 @@ final class CommitCoordinator {
     }
     for (int shardId : shardIds) {
       if (session.getRouter().isShardUnavailable(shardId)) {
-        return createUnavailableResult(shardId);
+        return recordOutage(shardId);
       }
     }
     return null;
@@ -307,6 +323,9 @@ final class CommitCoordinator {
     /** The highest {@link KeyEntry#maxReaderVersion} of the modified keys. */
     private long maxReaderVersion;
 
+    /** Whether the shard has replied just before the prepare requests. */
+    private boolean isConfirmed;
+
     private boolean isRequested;
 
     Participant(int shardId) {
@@ -329,12 +348,13 @@ final class CommitCoordinator {
     }
 
     /**
-     * Returns whether the shard may still be in a known outage, or takes part only because the id
+     * Returns whether the shard may be in a known or suspected outage, or takes part only because the id
      * was created before the first access. Its outage must not hold the keys of the other shards.
      */
     boolean needsProbe() {
       ShardRouter router = session.getRouter();
       return router.wasShardUnavailable(shardId)
+          || (hasSuspectedParticipant && !isConfirmed)
           || (accesses.isEmpty() && scans.isEmpty() && !router.hasRecentReply(shardId));
     }
 
@@ -352,7 +372,8 @@ final class CommitCoordinator {
               scans,
               intentOwnerId,
               attempt.context.getOptions().tag(),
-              deferredReads),
+              deferredReads,
+              areParticipantsConfirmed),
           priority);
     }
 
@@ -440,7 +461,23 @@ final class CommitCoordinator {
       }
     }
 
+    /** The rejection names no shard, so later commits probe all candidates. */
+    private CommitResult suspectParticipants() {
+      for (Participant participant : participants) {
+        if (!participant.isConfirmed) {
+          session.getRouter().suspectShard(participant.shardId);
+        }
+      }
+      return new CommitResult.Aborted(
+          AbortReason.SHARD_UNAVAILABLE,
+          null,
+          "shard " + shardId + " cannot reach another shard of the transaction");
+    }
+
     private CommitResult createResult(Decision decision) {
+      if (decision.equals(OUTAGE_REJECTION)) {
+        return suspectParticipants();
+      }
       if (refusal == null || !(decision instanceof ParticipantState.Aborted aborted)) {
         return OutcomeQuery.convertDecision(decision);
       }

@@ -59,6 +59,9 @@ public final class TransactionRunner<T extends @Nullable Object> {
   /** The budget that paid for the present attempt; null for the first attempt. */
   private @Nullable RetryBudget chargedBudget;
 
+  /** The last wait for a shard, which a cancellation ends. */
+  private @Nullable OutageWait outageWait;
+
   /** The present attempt, which a cancellation ends. */
   private volatile @Nullable Attempt currentAttempt;
 
@@ -207,6 +210,9 @@ public final class TransactionRunner<T extends @Nullable Object> {
           Attempt attempt = currentAttempt;
           if (!checkRunning() && attempt != null) {
             attempt.endAttempt();
+            if (outageWait != null) {
+              outageWait.cancelWait();
+            }
           }
         });
   }
@@ -331,10 +337,25 @@ public final class TransactionRunner<T extends @Nullable Object> {
       default -> {
         if (!attempt.hasExpiringWrite
             || session.checkFormat("a row that expires", FormatRange.VERSION_7, result)) {
-          scheduleRetry(aborted, services.failureBudget, retry);
+          awaitShard(attempt, aborted, () -> scheduleRetry(aborted, services.failureBudget, retry));
         }
       }
     }
+  }
+
+  /** Each attempt during the outage would only add reads and intents to the healthy shards. */
+  private void awaitShard(Attempt attempt, CommitResult.Aborted aborted, Runnable continuation) {
+    if (attempt.unavailableShardId.isEmpty() || !checkRunning() || session.isClosed()) {
+      continuation.run();
+      return;
+    }
+    outageWait =
+        new OutageWait(
+            session,
+            attempt.unavailableShardId.getAsInt(),
+            context.getDeadlineNanos(),
+            continuation,
+            () -> failWithAbort(aborted));
   }
 
   private void recordAttempt(boolean isAnswered) {

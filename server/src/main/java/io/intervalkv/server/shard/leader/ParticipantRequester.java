@@ -1,5 +1,6 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.server.loop.ParticipantMonitor.Availability;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.loop.ParticipantMonitor;
@@ -18,6 +19,7 @@ final class ParticipantRequester {
   private final ParticipantMonitor monitor;
   private final int localShardId;
   private final IntConsumer probeSender = this::sendProbe;
+  private final IntConsumer suspectProbeSender = this::probeSuspectedShard;
 
   ParticipantRequester(ShardContext context, int localShardId) {
     this.context = context;
@@ -56,6 +58,26 @@ final class ParticipantRequester {
   /** See {@link ParticipantMonitor#canAdmitVote}. */
   boolean canAdmitVote(long sizeBytes, int[] shardIds) {
     return monitor.canAdmitVote(sizeBytes, shardIds, localShardId, probeSender);
+  }
+
+  /** See {@link ParticipantMonitor#checkAvailability}. */
+  Availability checkAvailability(Request.Prepare request) {
+    // A partition can separate this loop from a shard that the client reaches.
+    return request.areParticipantsConfirmed()
+        ? Availability.PRESUMED
+        : monitor.checkAvailability(request.participants(), localShardId, suspectProbeSender);
+  }
+
+  private void probeSuspectedShard(int shardId) {
+    context.countEvent("outage_probes");
+    sendRequest(
+        shardId,
+        new Request.GetFreshVersion(),
+        _ -> {
+          if (monitor.finishProbe(shardId)) {
+            probeSuspectedShard(shardId);
+          }
+        });
   }
 
   private void sendProbe(int shardId) {

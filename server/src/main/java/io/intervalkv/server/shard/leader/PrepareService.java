@@ -1,5 +1,7 @@
 package io.intervalkv.server.shard.leader;
 
+import io.intervalkv.server.loop.ParticipantMonitor;
+import io.intervalkv.server.loop.ParticipantMonitor.Availability;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.ParticipantState.Aborted;
@@ -42,9 +44,6 @@ final class PrepareService {
   private static final int OLDER_WAIT_FACTOR = 3;
   private static final int WAIT_ROUND_TRIP_COUNT = 5;
   private static final long PROBE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-
-  /** Equals the time after which a session takes a shard for unavailable. */
-  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LoopContext loopContext;
   private final ScopedEventLoop term;
@@ -124,7 +123,12 @@ final class PrepareService {
     if (bounds.isFutureVersion(request.sessionVersion())) {
       return AbortReason.FUTURE_VERSION;
     }
-    return validator.canWaitFor(request.participants()) ? null : AbortReason.SHARD_UNAVAILABLE;
+    return needsUnavailableShard(request) ? AbortReason.SHARD_UNAVAILABLE : null;
+  }
+
+  private boolean needsUnavailableShard(Request.Prepare request) {
+    return !validator.canWaitFor(request.participants())
+        || participantRequester.checkAvailability(request) == Availability.UNAVAILABLE;
   }
 
   /** Like {@link #sendState}, but answers together with the first request if that is validating. */
@@ -180,12 +184,12 @@ final class PrepareService {
       pendingLoadCount = 1;
       validator.openValidation(this);
       long sizeBytes = ValueStaging.countKeyAndValueBytes(getRequest());
-      if (participantRequester.canAdmitVote(sizeBytes, getRequest().participants())) {
+      if (canAdmitVote(sizeBytes)) {
         startStaging(sizeBytes);
       } else {
         loopContext.countEvent("prepare_probe_waits");
-        awaitParticipants(
-            sizeBytes, term.getMonotonicNanos() + PROBE_TIMEOUT_NANOS, addPendingLoad());
+        long waitNanos = responder.tryMarkBlocked() ? ParticipantMonitor.PROBE_TIMEOUT_NANOS : 0;
+        awaitParticipants(sizeBytes, term.getMonotonicNanos() + waitNanos, addPendingLoad());
       }
       validator.loadRows(this);
       finishLoad();
@@ -193,19 +197,25 @@ final class PrepareService {
     }
 
     /**
-     * A vote cannot be dropped, so one beyond the budget needs evidence that it will be decided.
+     * A vote cannot be dropped, and holds its keys until all participants answer. So one beyond the
+     * budget, or with a suspected participant, needs evidence that it will be decided.
      */
+    private boolean canAdmitVote(long sizeBytes) {
+      return participantRequester.canAdmitVote(sizeBytes, getRequest().participants())
+          && participantRequester.checkAvailability(getRequest()) == Availability.PRESUMED;
+    }
+
     private void awaitParticipants(long sizeBytes, long deadlineNanos, Runnable completion) {
       term.schedule(
           PROBE_POLL_NANOS,
           () -> {
             if (!attempt.isValidating()) {
               completion.run();
-            } else if (participantRequester.canAdmitVote(sizeBytes, getRequest().participants())) {
+            } else if (canAdmitVote(sizeBytes)) {
               startStaging(sizeBytes);
               completion.run();
             } else if (term.getMonotonicNanos() >= deadlineNanos
-                || !validator.canWaitFor(getRequest().participants())) {
+                || needsUnavailableShard(getRequest())) {
               rejectAttempt(new Aborted(AbortReason.SHARD_UNAVAILABLE, null));
               completion.run();
             } else {

@@ -96,6 +96,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
         .runAfterApplied(
             () -> {
               reportResolved();
+              tree.visitSilentChildren(term.getMonotonicNanos(), loopContext::reportOutage);
               // The leaders of a loop log at the same time, and so share packets and syncs.
               term.schedule(
                   intervalNanos - term.getMonotonicNanos() % intervalNanos, this::logBounds);
@@ -137,6 +138,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   void handleReport(Request.ReportResolved report, Responder responder) {
     if (tree.recordReport(report)) {
       descendantLoggedMicros = Math.max(descendantLoggedMicros, report.loggedMicros());
+      tree.visitSilentChildren(term.getMonotonicNanos(), loopContext::reportOutage);
     }
     responder.sendReply(
         new Reply.WatermarkReply(watermarkMicros, loopContext.getPastClusterMicros()));
@@ -176,6 +178,7 @@ final class RetentionService implements ShardRequester.ReplyHandler {
   public void handleTimeout(String lastError) {
     // Without the parent shard, records are only kept longer.
     loopContext.countEvent("watermark_report_timeouts");
+    loopContext.reportOutage(tree.getParentId());
   }
 
   private static long subtractDuration(long micros, Duration duration) {
