@@ -1,5 +1,6 @@
 package io.intervalkv.bench.run;
 
+import io.intervalkv.bench.worker.OutageRecord;
 import io.intervalkv.admin.ReplicaComparison;
 import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.fault.FaultEvent;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeCount from the cluster's map, so it is also right with {@code --connect}
  * @param clientProcessCount the measured processes of all machines
- * @param unaffectedPerformance of the requests that avoid the {@link OverloadedKeys}; null if there
- *     is no such key
+ * @param unaffectedPerformance of the requests that avoid the {@link OverloadedKeys} and the shards
+ *     of the outage; null if there are none
  * @param clientMachines by machine index
  * @param stallBySecond the longest stall that began in each measured second
  */
@@ -37,6 +38,7 @@ public record BenchmarkResult(
     PerformanceSummary performance,
     int overloadedKeyCount,
     @Nullable PerformanceSummary unaffectedPerformance,
+    OutageRecord outage,
     List<ShardStalls.Stall> stallBySecond,
     List<ClientMachineLoad> clientMachines,
     ServerMeasurements servers,

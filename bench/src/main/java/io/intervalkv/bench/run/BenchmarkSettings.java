@@ -2,6 +2,7 @@ package io.intervalkv.bench.run;
 
 import static io.intervalkv.protocol.ArgumentChecks.checkRange;
 
+import java.util.List;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.MachineSettings;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
  * @param rate bookings plus releases per second, over all client processes of all machines
  * @param clientProcessCount on this machine
  * @param maxKeyWriteRate the offered writes per second above which a key counts as overloaded
+ * @param outageShardIds the shards that the operator makes unavailable during the run
  */
 public record BenchmarkSettings(
     ClusterSelection cluster,
@@ -41,11 +43,13 @@ public record BenchmarkSettings(
     boolean isDataReused,
     UpdateMode updateMode,
     Burst burst,
-    int maxKeyWriteRate) {
+    int maxKeyWriteRate,
+    List<Integer> outageShardIds) {
   public static final int DEFAULT_CAPACITY = 1_000_000;
   public static final double DEFAULT_SKEW = 0.45;
 
   private static final int MAX_KEY_COUNT = 1_000_000_000;
+  private static final int MAX_SHARD_ID = 1_000_000;
   private static final int MAX_SKEW = 10;
   public static final int MAX_RATE = 10_000_000;
 
@@ -95,6 +99,7 @@ public record BenchmarkSettings(
           BookingGenerator.MAX_RESOURCE_COUNT + 1);
     }
     checkRange("--max-key-write-rate", maxKeyWriteRate, 1, MAX_RATE);
+    outageShardIds.forEach(shardId -> checkRange("--outage-shards", shardId, 0, MAX_SHARD_ID));
     checkRange("--skew", skew, 0, MAX_SKEW);
     if (!burst.equals(Burst.NONE)) {
       checkRange("--burst-rate", burst.rate(), 1, MAX_RATE);
@@ -162,6 +167,7 @@ public record BenchmarkSettings(
     flags.put("--no-hints or --counters", updateMode.toString());
     flags.put("--burst-rate", Integer.toString(burst.rate()));
     flags.put("--burst-seconds", Integer.toString(burst.seconds()));
+    flags.put("--outage-shards", outageShardIds.toString());
     return flags;
   }
 

@@ -160,7 +160,7 @@ final class MachineRun implements AutoCloseable {
     LoadResult result = LoadResult.mergeResults(receiveFromWorkers(LoadResult.class));
     for (WorkerProcess proxy : findWorkers(Role.PROXY)) {
       ClientResourceUse proxyUse = proxy.receiveResult(ClientResourceUse.class);
-      result = new LoadResult(result.all().addUse(proxyUse), result.unaffected());
+      result = new LoadResult(result.all().addUse(proxyUse), result.unaffected(), result.outage());
     }
     return group.gatherValues(result, LoadResult.class);
   }
@@ -272,6 +272,7 @@ final class MachineRun implements AutoCloseable {
                 burst,
                 Math.max(1, Math.ceilDiv(Math.max(rate, burst.rate()), ratePerCarrier)),
                 plan.overloadedKeys(),
+ settings.outageShardIds(),
                 plan.history()),
             settings.clientCpus()));
   }

@@ -170,6 +170,7 @@ public final class ReservationBenchmark {
           clients.unaffected() == null
               ? null
               : new PerformanceSummary(List.of(clients.unaffected())),
+          clients.outage(),
           logs.stallBySecond(),
           machines.stream().map(LoadResult::all).map(ClientMachineLoad::summarizeMachine).toList(),
           monitor.getMeasurements(),

@@ -92,6 +92,15 @@ public final class ReservationJson {
       report.addField("unaffected_request_count", unaffected.getRequestCounts().total());
       report.addWindow("unaffected", unaffected.summarizeRun());
     }
+    if (unaffected != null && !result.settings().outageShardIds().isEmpty()) {
+      PerformanceSummary.RequestCounts counts = unaffected.getRequestCounts();
+      report.addField("unaffected_failure_count", counts.failed() + counts.unknown());
+      report.addField("unaffected_held_key_failure_count", result.outage().countHeldKeyFailures());
+      report.addField("unaffected_shed_count", counts.shed());
+      report.addField("unaffected_failure_causes", unaffected.getFailureCounts());
+      report.addField(
+          "outage_unknown_counts_by_second", result.outage().countUnknownRequestsBySecond());
+    }
     Burst burst = result.settings().burst();
     if (!burst.equals(Burst.NONE)) {
       report.addField("burst_rate", burst.rate());

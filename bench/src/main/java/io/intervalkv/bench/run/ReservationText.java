@@ -132,12 +132,21 @@ public final class ReservationText {
   private void addOverload(BenchmarkResult result) {
     PerformanceSummary unaffected = result.unaffectedPerformance();
     if (unaffected != null) {
+      boolean hasOutage = !result.settings().outageShardIds().isEmpty();
       report.addLine(
           "Overloaded keys",
-          "%,d; %,d requests avoid them",
+          "%,d; %,d requests avoid them%s",
           result.overloadedKeyCount(),
-          unaffected.getRequestCounts().total());
+          unaffected.getRequestCounts().total(),
+          hasOutage ? " and the shards of the outage" : "");
       report.addWindow("Those requests", unaffected.summarizeRun());
+      if (hasOutage) {
+        report.addLine(
+            "Their failures",
+            "%,d, of which %,d needed a key held since the outage began",
+            unaffected.getRequestCounts().failed() + unaffected.getRequestCounts().unknown(),
+            result.outage().countHeldKeyFailures());
+      }
     }
     Burst burst = result.settings().burst();
     if (!burst.equals(Burst.NONE)) {

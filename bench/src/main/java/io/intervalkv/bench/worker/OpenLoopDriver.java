@@ -28,6 +28,7 @@ final class OpenLoopDriver {
   private final Recorder recorder;
   private final @Nullable Recorder unaffectedRecorder;
   private final OverloadedKeys overloadedKeys;
+  private final OutageRecorder outageRecorder;
   private final ArrivalSchedule schedule;
   private final RequestMix mix;
   private final InFlightRequests inFlight;
@@ -44,6 +45,7 @@ final class OpenLoopDriver {
     this.parameters = settings.parameters();
     this.coordinatorStartMillis = start.coordinatorStartMillis();
     Timeline timeline = start.timeline();
+    outageRecorder = new OutageRecorder(settings.outageShardIds(), layout, timeline.warmupSeconds());
     this.executor = executor;
     this.recorder = recorder;
     SplittableRandom random = parameters.createRandom(settings.clientIndex());
@@ -69,6 +71,10 @@ final class OpenLoopDriver {
       startRequest(arrivalNanos);
     }
     inFlight.waitForAll();
+  }
+
+  OutageRecord createOutageRecord() {
+    return outageRecorder.createRecord();
   }
 
   private void startRequest(long arrivalNanos) {
@@ -103,6 +109,8 @@ final class OpenLoopDriver {
                   if (secondRecorder != null) {
                     secondRecorder.recordResult(arrivalNanos, submitNanos, endNanos, result);
                   }
+                  outageRecorder.recordResult(
+                      request.booking(), arrivalNanos, result.status(), secondRecorder != null);
                   if (result.status() == RequestResult.Status.COMMITTED) {
                     handleCommit(request, arrivalNanos, endNanos, hotSet);
                   }
@@ -110,11 +118,12 @@ final class OpenLoopDriver {
   }
 
   /**
-   * Returns whether {@code request} touches an overloaded key. The keys of the previous hot set
+   * Returns whether {@code request} touches an overloaded key or a shard of the outage. The keys of the previous hot set
    * stay overloaded after it has moved, by their queues and by the releases of their bookings.
    */
   private boolean isAffected(ReservationRequest request, HotSet hotSet, long arrivalMillis) {
-    return overloadedKeys.isTouchedBy(request.booking(), hotSet)
+    return outageRecorder.needsOutageShard(request.booking())
+        || overloadedKeys.isTouchedBy(request.booking(), hotSet)
         || (request.isRelease()
             && overloadedKeys.isTouchedBy(
                 request.booking(), computeHotSet(arrivalMillis - HotSet.PERIOD_MILLIS)));

@@ -128,7 +128,7 @@ public final class WorkerMain {
     Timeline timeline = start.timeline();
     Recorder recorder = new Recorder(timeline.warmupSeconds(), timeline.seconds());
     Recorder unaffectedRecorder =
-        settings.overloadedKeys().count() == 0
+        settings.overloadedKeys().count() == 0 && settings.outageShardIds().isEmpty()
             ? null
             : new Recorder(timeline.warmupSeconds(), timeline.seconds());
     Thread.ofPlatform().daemon().name("request-log").start(this::flushLogPeriodically);
@@ -136,14 +136,14 @@ public final class WorkerMain {
         ClientResourceUse.measureUse(store::getPacketCount, timeline);
     Thread progressThread =
         Thread.ofPlatform().daemon().name("progress").start(() -> sendProgress(timeline, recorder));
-    new OpenLoopDriver(settings, start, store.getLayout(), executor, recorder, unaffectedRecorder)
-        .runSchedule();
+    OpenLoopDriver driver = new OpenLoopDriver(settings, start, store.getLayout(), executor, recorder, unaffectedRecorder);
+    driver.runSchedule();
     progressThread.join();
     return new WorkerSettings.LoadResult(
         recorder.createMeasurements(use.join()),
         unaffectedRecorder == null
             ? null
-            : unaffectedRecorder.createMeasurements(ClientResourceUse.NONE));
+            : unaffectedRecorder.createMeasurements(ClientResourceUse.NONE), driver.createOutageRecord());
   }
 
   private void sendProgress(Timeline timeline, Recorder recorder) {

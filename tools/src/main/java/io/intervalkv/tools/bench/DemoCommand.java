@@ -1,5 +1,6 @@
 package io.intervalkv.tools.bench;
 
+import java.util.List;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.MachineSettings;
@@ -68,7 +69,8 @@ public final class DemoCommand implements Callable<Integer> {
             false,
             UpdateMode.READ_FOR_UPDATE,
             Burst.NONE,
-            OverloadedKeys.DEFAULT_MAX_WRITE_RATE);
+            OverloadedKeys.DEFAULT_MAX_WRITE_RATE,
+            List.of());
     System.out.println(
         """
         IntervalKV demo: each transaction books or releases 2 to 11 resources on different shards.

@@ -1,5 +1,6 @@
 package io.intervalkv.tools.bench;
 
+import java.util.List;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.MachineSettings;
@@ -93,6 +94,13 @@ final class ReservationCommand implements Callable<Integer> {
       description =
           "Report apart the requests that avoid keys with more writes per second. Default: ${DEFAULT-VALUE}.")
   int maxKeyWriteRate = OverloadedKeys.DEFAULT_MAX_WRITE_RATE;
+
+  @Option(
+      names = "--outage-shards",
+      paramLabel = "ID",
+      split = ",",
+      description = "Report apart the requests that avoid these shards, which you make unavailable.")
+  List<Integer> outageShardIds = List.of();
 
   @Option(
       names = "--capacity",
@@ -270,6 +278,7 @@ final class ReservationCommand implements Callable<Integer> {
             || (runIndex > 0 && updateModeOptions.getUpdateMode() != UpdateMode.COUNTER_ADD),
         updateModeOptions.getUpdateMode(),
         burst,
-        maxKeyWriteRate);
+        maxKeyWriteRate,
+        outageShardIds);
   }
 }
