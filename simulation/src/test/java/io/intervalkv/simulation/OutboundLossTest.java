@@ -2,13 +2,14 @@ package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.Database;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.runtime.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader's link loses the large packets that the leader sends. */
 class OutboundLossTest extends ScriptedClusterFixture {
@@ -18,9 +19,6 @@ class OutboundLossTest extends ScriptedClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The probe of a relay has a small reply, so the leader stays",
-      withExceptions = AssertionError.class)
   void readsALargeRowIfOnlyOutboundPacketsAreLost() {
     assertLargeRowBecomesReadable(/* hasInboundLoss= */ false);
   }
@@ -33,7 +31,7 @@ class OutboundLossTest extends ScriptedClusterFixture {
     cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
     Machine leader = cluster.findLeader(1).orElseThrow().getMachine();
     // A lost packet blocks all later replies on the client's connection.
-    FrameRule _ =
+    FrameRule loss =
         cluster
             .getNetwork()
             .holdFrames(
@@ -52,5 +50,16 @@ class OutboundLossTest extends ScriptedClusterFixture {
     cluster.waitUntil("the end of the last read", lastRead::isDone);
 
     assertThat(lastRead).isCompleted();
+    assertThat(isClusterHealthy()).isFalse();
+
+    loss.releaseFrames();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    assertThat(isClusterHealthy()).isTrue();
+  }
+
+  private boolean isClusterHealthy() {
+    Database observer =
+        cluster.waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT));
+    return cluster.waitForResult(observer.getAdministration().getClusterStatusAsync()).isHealthy();
   }
 }

@@ -139,7 +139,7 @@ public final class PeerMonitor {
   public List<Integer> listUnresponsiveNodeIds() {
     Set<Integer> nodeIds = new TreeSet<>();
     for (Peer peer : activePeers) {
-      if (!peer.isResponsive()) {
+      if (!peer.isResponsive() || peer.isPortBlocked()) {
         nodeIds.add(Endpoints.getNodeId(peer.getEndpoint()));
       }
     }

@@ -32,10 +32,10 @@ final class PortProbe implements ConnectionListener {
   private static final RequestFrame REQUEST =
       new RequestFrame(1, 0, 0, new Request.GetClusterMap());
 
-  /** Exceeds a jumbo frame. No shard has this id, so the reply is a short failure. */
+  /** It and its reply exceed a jumbo frame. A node of format 6 answers with a short failure. */
   private static final RequestFrame LARGE_REQUEST =
       new RequestFrame(
-          1,
+          RequestFrame.PROBE_ID,
           Integer.MAX_VALUE,
           0,
           new Request.Read(
@@ -65,7 +65,7 @@ final class PortProbe implements ConnectionListener {
     isRunning = true;
   }
 
-  /** Like {@link #startProbing}, but also fails on a path that loses only large packets. */
+  /** Like {@link #startProbing}, but also fails on a path that loses only large packets, in either direction. */
   void startProbingWithLargeRequest() {
     request = LARGE_REQUEST;
     isRunning = true;

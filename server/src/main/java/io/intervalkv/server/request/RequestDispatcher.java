@@ -33,6 +33,11 @@ public final class RequestDispatcher {
       new Reply.Failure(ErrorCode.QUEUE_FULL, "the node has too many unanswered requests");
   private static final Reply NOT_ADMITTED = new Reply.Failure(ErrorCode.NOT_ADMITTED, "overload");
   private static final Reply PROBE_REPLY = new Reply.Failure(ErrorCode.NOT_READY, "");
+
+  /** Exceeds a jumbo frame. */
+  private static final Reply LARGE_PROBE_REPLY =
+      new Reply.Failure(ErrorCode.NOT_READY, " ".repeat(10_000));
+
   private static final Reply NOT_STARTED =
       new Reply.Failure(
           ErrorCode.NOT_READY,
@@ -169,6 +174,8 @@ public final class RequestDispatcher {
       return;
     }
     switch (frame.request()) {
+      case Request.Read _ when frame.requestId() == RequestFrame.PROBE_ID ->
+          request.sendReply(LARGE_PROBE_REPLY);
       case Request.Read _,
           Request.Scan _,
           Request.Enumerate _,
