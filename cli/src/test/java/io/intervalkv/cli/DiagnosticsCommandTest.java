@@ -62,6 +62,13 @@ class DiagnosticsCommandTest {
               "shard %d  leader on node 2  1 of 1 replicas healthy\nnode 2  %s  a\\\\b  leader\n"
                   .formatted(pausedShardId, getAddress(2)));
 
+      // Ends any suspicion from the cluster's start, which would get the blocker rejected.
+      database.runTransaction(
+          transaction -> {
+            transaction.delete(liveKey);
+            transaction.delete(pausedKey);
+            return null;
+          });
       Transaction blocker =
           database.beginTransaction(
               TransactionOptions.DEFAULT

@@ -188,7 +188,7 @@ final class PrepareService {
         startStaging(sizeBytes);
       } else {
         loopContext.countEvent("prepare_probe_waits");
-        long waitNanos = responder.tryMarkBlocked() ? ParticipantMonitor.PROBE_TIMEOUT_NANOS : 0;
+        long waitNanos = responder.tryMarkLeaderless() ? ParticipantMonitor.PROBE_TIMEOUT_NANOS : 0;
         awaitParticipants(sizeBytes, term.getMonotonicNanos() + waitNanos, addPendingLoad());
       }
       validator.loadRows(this);
