@@ -3,15 +3,15 @@ package io.intervalkv.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import io.intervalkv.protocol.codec.FormatRange;
-import java.time.Duration;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.ReadResult;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.message.Request.Prepare;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;

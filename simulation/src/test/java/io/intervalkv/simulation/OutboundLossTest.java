@@ -2,8 +2,8 @@ package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.network.FrameRule;

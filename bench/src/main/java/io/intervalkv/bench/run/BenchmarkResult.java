@@ -1,6 +1,5 @@
 package io.intervalkv.bench.run;
 
-import io.intervalkv.bench.worker.OutageRecord;
 import io.intervalkv.admin.ReplicaComparison;
 import io.intervalkv.bench.fault.DyingSessions;
 import io.intervalkv.bench.fault.FaultEvent;
@@ -10,6 +9,7 @@ import io.intervalkv.bench.measurement.ServerMeasurements;
 import io.intervalkv.bench.measurement.ShardStalls;
 import io.intervalkv.bench.measurement.Timeline;
 import io.intervalkv.bench.verification.VerificationResult;
+import io.intervalkv.bench.worker.OutageRecord;
 import io.intervalkv.bench.workload.OverloadedKeys;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,7 +2,6 @@ package io.intervalkv.bench.run;
 
 import static io.intervalkv.protocol.ArgumentChecks.checkRange;
 
-import java.util.List;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.MachineSettings;
@@ -11,6 +10,7 @@ import io.intervalkv.bench.workload.BookingGenerator;
 import io.intervalkv.bench.workload.Burst;
 import io.intervalkv.bench.workload.ReservationParameters;
 import io.intervalkv.bench.workload.UpdateMode;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

@@ -272,7 +272,7 @@ final class MachineRun implements AutoCloseable {
                 burst,
                 Math.max(1, Math.ceilDiv(Math.max(rate, burst.rate()), ratePerCarrier)),
                 plan.overloadedKeys(),
- settings.outageShardIds(),
+                settings.outageShardIds(),
                 plan.history()),
             settings.clientCpus()));
   }

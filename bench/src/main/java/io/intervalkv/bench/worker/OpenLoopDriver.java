@@ -45,7 +45,8 @@ final class OpenLoopDriver {
     this.parameters = settings.parameters();
     this.coordinatorStartMillis = start.coordinatorStartMillis();
     Timeline timeline = start.timeline();
-    outageRecorder = new OutageRecorder(settings.outageShardIds(), layout, timeline.warmupSeconds());
+    outageRecorder =
+        new OutageRecorder(settings.outageShardIds(), layout, timeline.warmupSeconds());
     this.executor = executor;
     this.recorder = recorder;
     SplittableRandom random = parameters.createRandom(settings.clientIndex());
@@ -118,8 +119,9 @@ final class OpenLoopDriver {
   }
 
   /**
-   * Returns whether {@code request} touches an overloaded key or a shard of the outage. The keys of the previous hot set
-   * stay overloaded after it has moved, by their queues and by the releases of their bookings.
+   * Returns whether {@code request} touches an overloaded key or a shard of the outage. The keys of
+   * the previous hot set stay overloaded after it has moved, by their queues and by the releases of
+   * their bookings.
    */
   private boolean isAffected(ReservationRequest request, HotSet hotSet, long arrivalMillis) {
     return outageRecorder.needsOutageShard(request.booking())

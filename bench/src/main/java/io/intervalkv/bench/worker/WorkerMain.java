@@ -136,14 +136,17 @@ public final class WorkerMain {
         ClientResourceUse.measureUse(store::getPacketCount, timeline);
     Thread progressThread =
         Thread.ofPlatform().daemon().name("progress").start(() -> sendProgress(timeline, recorder));
-    OpenLoopDriver driver = new OpenLoopDriver(settings, start, store.getLayout(), executor, recorder, unaffectedRecorder);
+    OpenLoopDriver driver =
+        new OpenLoopDriver(
+            settings, start, store.getLayout(), executor, recorder, unaffectedRecorder);
     driver.runSchedule();
     progressThread.join();
     return new WorkerSettings.LoadResult(
         recorder.createMeasurements(use.join()),
         unaffectedRecorder == null
             ? null
-            : unaffectedRecorder.createMeasurements(ClientResourceUse.NONE), driver.createOutageRecord());
+            : unaffectedRecorder.createMeasurements(ClientResourceUse.NONE),
+        driver.createOutageRecord());
   }
 
   private void sendProgress(Timeline timeline, Recorder recorder) {

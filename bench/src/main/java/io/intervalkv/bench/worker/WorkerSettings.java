@@ -42,16 +42,18 @@ public record WorkerSettings(
   /**
    * The result of a {@link Role#MEASURED} worker.
    *
-   * @param unaffected the requests that avoid the overloaded keys and the shards of the outage; null if there are none
+   * @param unaffected the requests that avoid the overloaded keys and the shards of the outage;
+   *     null if there are none
    */
-  public record LoadResult(ClientMeasurements all, @Nullable ClientMeasurements unaffected, OutageRecord outage) {
+  public record LoadResult(
+      ClientMeasurements all, @Nullable ClientMeasurements unaffected, OutageRecord outage) {
     public static LoadResult mergeResults(List<LoadResult> results) {
       List<ClientMeasurements> unaffected =
           results.stream().flatMap(result -> Stream.ofNullable(result.unaffected)).toList();
       return new LoadResult(
           ClientMeasurements.mergeMeasurements(results.stream().map(LoadResult::all).toList()),
           unaffected.isEmpty() ? null : ClientMeasurements.mergeMeasurements(unaffected),
- OutageRecord.mergeRecords(results.stream().map(LoadResult::outage).toList()));
+          OutageRecord.mergeRecords(results.stream().map(LoadResult::outage).toList()));
     }
   }
 

@@ -13,7 +13,8 @@ import java.util.List;
  * @param clockOffsetMicros the node's wall clock minus the median one of the metadata replicas
  * @param timeUncertaintyMicros the distance between the node's bounds of the cluster time, or 0 if
  *     the node is not synchronized, so that real-time order is in doubt
- * @param unresponsiveNodeIds the nodes that share a shard with this loop, and do not answer its pings or requests
+ * @param unresponsiveNodeIds the nodes that share a shard with this loop, and do not answer its
+ *     pings or requests
  */
 public record LoopDetails(
     long mapEpoch,

@@ -145,7 +145,8 @@ final class RequestDecoder {
     };
   }
 
-  private static Request.Prepare decodePrepare(BinaryReader reader, boolean areParticipantsConfirmed) {
+  private static Request.Prepare decodePrepare(
+      BinaryReader reader, boolean areParticipantsConfirmed) {
     AttemptId id = AttemptId.decode(reader);
     int decisionFunctionVersion = reader.readVarInt();
     return new Request.Prepare(

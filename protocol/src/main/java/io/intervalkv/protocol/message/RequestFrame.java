@@ -37,8 +37,8 @@ public record RequestFrame(
 
   /**
    * The id of a {@link Request.GetClusterMap} that only tests the connection. The node answers it
-   * with a short failure, because all sessions may test a slow leader at once. A {@link Request.Read}
-   * with this id tests large packets, and gets a long failure.
+   * with a short failure, because all sessions may test a slow leader at once. A {@link
+   * Request.Read} with this id tests large packets, and gets a long failure.
    */
   public static final long PROBE_ID = Long.MAX_VALUE - 2;
 

@@ -1,11 +1,11 @@
 package io.intervalkv.server.gossip;
 
-import io.intervalkv.protocol.codec.FormatRange;
-import java.util.List;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,12 @@ record GossipFrame(long epoch, @Nullable ClusterMap map, List<Integer> suspected
 
   static GossipFrame decode(BinaryReader reader) {
     GossipFrame frame =
-        new GossipFrame(reader.readVarLong(), reader.readNullable(ClusterMap::decode),
- reader.getFormatVersion() >= FormatRange.VERSION_7 ? reader.readList(BinaryReader::readVarInt) : List.of());
+        new GossipFrame(
+            reader.readVarLong(),
+            reader.readNullable(ClusterMap::decode),
+            reader.getFormatVersion() >= FormatRange.VERSION_7
+                ? reader.readList(BinaryReader::readVarInt)
+                : List.of());
     reader.requireEnd();
     return frame;
   }

@@ -99,7 +99,8 @@ public final class MapGossip {
   public void contactUnresponsiveNodes(List<Integer> nodeIds) {
     for (Integer otherId : nodeIds) {
       if (map.hasNode(otherId) && contactedNodeIds.add(otherId)) {
-        startExchange(map.getNode(otherId).address(), List.of(), () -> contactedNodeIds.remove(otherId));
+        startExchange(
+            map.getNode(otherId).address(), List.of(), () -> contactedNodeIds.remove(otherId));
       }
     }
   }
@@ -190,7 +191,8 @@ public final class MapGossip {
     startExchange(address, List.of(), () -> {});
   }
 
-  private void startExchange(NodeAddress address, List<Integer> suspectedShardIds, Runnable onClose) {
+  private void startExchange(
+      NodeAddress address, List<Integer> suspectedShardIds, Runnable onClose) {
     Exchange exchange = new Exchange(true, onClose);
     Handshake handshake =
         new Handshake(

@@ -1,14 +1,14 @@
 package io.intervalkv.server.metadata;
 
-import java.util.function.IntConsumer;
-import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.server.shard.ShardSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 
 /**
  * One shard's node in the tree that computes the resolved watermark. The metadata shard is the

@@ -1,6 +1,5 @@
 package io.intervalkv.server.node;
 
-import io.intervalkv.server.gossip.OutageGossip;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeInfo;
@@ -15,6 +14,7 @@ import io.intervalkv.server.formation.NodeRecordStore;
 import io.intervalkv.server.formation.SettingsCheck;
 import io.intervalkv.server.gossip.MapGossip;
 import io.intervalkv.server.gossip.MapReceiver;
+import io.intervalkv.server.gossip.OutageGossip;
 import io.intervalkv.server.loop.RoundClock;
 import io.intervalkv.server.metrics.NodeSnapshot;
 import io.intervalkv.server.metrics.TransactionMetrics;

@@ -65,7 +65,10 @@ final class PortProbe implements ConnectionListener {
     isRunning = true;
   }
 
-  /** Like {@link #startProbing}, but also fails on a path that loses only large packets, in either direction. */
+  /**
+   * Like {@link #startProbing}, but also fails on a path that loses only large packets, in either
+   * direction.
+   */
   void startProbingWithLargeRequest() {
     request = LARGE_REQUEST;
     isRunning = true;

@@ -2,7 +2,6 @@ package io.intervalkv.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.CrcSuffix;
@@ -12,6 +11,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
+import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.HashRange;

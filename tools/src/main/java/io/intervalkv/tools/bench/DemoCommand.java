@@ -1,6 +1,5 @@
 package io.intervalkv.tools.bench;
 
-import java.util.List;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.MachineSettings;
@@ -21,6 +20,7 @@ import io.intervalkv.cli.ExitCode;
 import io.intervalkv.localcluster.LocalClusterSettings;
 import io.intervalkv.protocol.cluster.ServerDefaults;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;

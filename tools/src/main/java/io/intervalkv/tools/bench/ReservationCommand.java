@@ -1,6 +1,5 @@
 package io.intervalkv.tools.bench;
 
-import java.util.List;
 import io.intervalkv.bench.cluster.CpuList;
 import io.intervalkv.bench.fault.Fault;
 import io.intervalkv.bench.machine.MachineSettings;
@@ -27,6 +26,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -99,7 +99,8 @@ final class ReservationCommand implements Callable<Integer> {
       names = "--outage-shards",
       paramLabel = "ID",
       split = ",",
-      description = "Report apart the requests that avoid these shards, which you make unavailable.")
+      description =
+          "Report apart the requests that avoid these shards, which you make unavailable.")
   List<Integer> outageShardIds = List.of();
 
   @Option(

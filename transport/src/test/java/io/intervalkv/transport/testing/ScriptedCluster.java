@@ -150,7 +150,9 @@ public final class ScriptedCluster implements Connector {
     public void send(Encodable encodable) {
       sendingThreads.add(Thread.currentThread());
       if (!isClosed && !isBroken) {
-        RequestFrame frame = RequestFrame.decode(new BinaryReader(encodable.encodeToBytes(replyFormatVersion), replyFormatVersion));
+        RequestFrame frame =
+            RequestFrame.decode(
+                new BinaryReader(encodable.encodeToBytes(replyFormatVersion), replyFormatVersion));
         loop.schedule(ONE_WAY_NANOS, () -> receiveRequest(frame));
       }
     }

@@ -1,6 +1,5 @@
 package io.intervalkv.client.internal.attempt;
 
-import java.util.OptionalInt;
 import io.intervalkv.client.TransactionAbortedException;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.internal.future.CommitGate;
@@ -9,6 +8,7 @@ import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.transport.diagnostics.Stage;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;

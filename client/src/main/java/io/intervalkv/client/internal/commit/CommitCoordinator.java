@@ -1,6 +1,5 @@
 package io.intervalkv.client.internal.commit;
 
-import java.util.OptionalInt;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.internal.attempt.AccessSet;
@@ -31,6 +30,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -348,8 +348,9 @@ final class CommitCoordinator {
     }
 
     /**
-     * Returns whether the shard may be in a known or suspected outage, or takes part only because the id
-     * was created before the first access. Its outage must not hold the keys of the other shards.
+     * Returns whether the shard may be in a known or suspected outage, or takes part only because
+     * the id was created before the first access. Its outage must not hold the keys of the other
+     * shards.
      */
     boolean needsProbe() {
       ShardRouter router = session.getRouter();

@@ -1,9 +1,9 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.loop.ParticipantMonitor.Availability;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.loop.ParticipantMonitor;
+import io.intervalkv.server.loop.ParticipantMonitor.Availability;
 import io.intervalkv.server.shard.ShardContext;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.function.Consumer;

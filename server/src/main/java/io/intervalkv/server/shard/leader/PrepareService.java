@@ -1,7 +1,5 @@
 package io.intervalkv.server.shard.leader;
 
-import io.intervalkv.server.loop.ParticipantMonitor;
-import io.intervalkv.server.loop.ParticipantMonitor.Availability;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.ParticipantState.Aborted;
@@ -9,6 +7,8 @@ import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.protocol.runtime.ScopedEventLoop;
+import io.intervalkv.server.loop.ParticipantMonitor;
+import io.intervalkv.server.loop.ParticipantMonitor.Availability;
 import io.intervalkv.server.shard.ShardSettings;
 import io.intervalkv.server.shard.concurrency.CommandLog;
 import io.intervalkv.server.shard.concurrency.EffectiveRoundTrip;
