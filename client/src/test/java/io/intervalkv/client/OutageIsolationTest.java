@@ -85,13 +85,13 @@ class OutageIsolationTest extends ScriptedSessionFixture {
     cluster.replyFormatVersion = FormatRange.VERSION_7;
     answerReadsOf(1, 2);
     getResult(database.beginTransaction().getAllAsync(List.of(KEY_1, KEY_2)));
-    var _ = commitPuts(database.beginTransaction(), KEY_1, KEY_2);
+    assertThat(commitPuts(database.beginTransaction(), KEY_1, KEY_2)).isNotDone();
     assertThat(answerState(Prepare.class, 1, createVote(5)).areParticipantsConfirmed()).isTrue();
     answerState(Prepare.class, 2, createVote(5));
 
     loop.advanceMillis(300);
     getResult(database.beginTransaction().getAsync(KEY_1));
-    var _ = commitPuts(database.beginTransaction(), KEY_1, KEY_2);
+    assertThat(commitPuts(database.beginTransaction(), KEY_1, KEY_2)).isNotDone();
     assertThat(answerState(Prepare.class, 1, createVote(5)).areParticipantsConfirmed()).isFalse();
   }
 
