@@ -30,6 +30,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Leaders on the fastest machines](machine-speed.md)
 - [Restarting nodes within the latency limits](rolling-restart.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Keeping commits out of an outage](outage-reports.md)
 - [Background traffic](background-traffic.md)
 - [No forced reconfiguration of a shard that lost its majority](lost-majority.md)
 

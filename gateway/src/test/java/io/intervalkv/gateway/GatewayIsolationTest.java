@@ -19,7 +19,6 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.testkit.EmbeddedCluster;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -132,18 +131,12 @@ class GatewayIsolationTest {
     assertThat(error.getMessage()).contains("is unavailable");
   }
 
-  /** Returns once a read of {@code heldKey} times out. Requires a session that saw no outage. */
+  /** Returns once a read of {@code heldKey} times out. */
   private static void holdKey(
       TestGateway gateway, Database database, String heldKey, String unavailableKey)
       throws Exception {
     gateway.commitWrites(createPut(heldKey, "value"));
-    var _ =
-        database.runTransactionAsync(
-            transaction -> {
-              transaction.put(Key.of(heldKey), new byte[0]);
-              transaction.put(Key.of(unavailableKey), new byte[0]);
-              return CompletableFuture.completedFuture(true);
-            });
+    HeldKeys.holdKey(database.getClusterMap(), Key.of(heldKey), Key.of(unavailableKey));
     var read = createRead(heldKey).setOptions(TransactionOptions.newBuilder().setTimeoutMs(1000));
     for (int count = 0; gateway.sendRequest(read).hasRows(); count++) {
       if (count == 500) {
