@@ -15,5 +15,7 @@
 `commitsEveryTransactionWithAnEarlyIdOnAnAvailableShard` is expected to fail. The draw prefers a shard that has replied within the last second, which leaves only idle sessions.
 That test has no reply at all, so only an id that names no shard could pass it, and each outcome query would then have to ask all shards.
 Only the home shard keeps an outcome, so that would change the protocol and the stored data.
+An id with two candidate homes in different groups was considered later, and not built: a commit could use either, so an outcome query would need both, and fail in twice as many outages.
+The nodes' [reports of outages](../outage-reports.md) do not help, because such a session has received nothing.
 
 **Cost.** Such a call takes the round that the commit took before, and 1 s for each silent shard that it draws.

@@ -10,4 +10,5 @@
 
 **Cost.** 10 KB a second for each pair of loops during relays.
 
-**Limit.** The probe's reply is small, so it misses a loss in the leader's outbound direction only. That needs a request with a large reply. `OutboundLossTest` has the expected failure.
+**Outbound losses.** At first the probe's reply was small, so it missed a loss in the leader's outbound direction only. The reply now has 10 KB too, and `status` lists a node whose
+probe fails on all its peers as silent. `OutboundLossTest` fails without either change.
