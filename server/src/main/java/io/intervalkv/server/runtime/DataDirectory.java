@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -248,8 +249,27 @@ final class DataDirectory implements AutoCloseable {
         throw new StorageIoException("cannot list " + path + ": " + exception, exception);
       }
     }
-    DiskSpace space = new DiskSpace(getFreeBytes(), path.toFile().getTotalSpace());
-    return new DiskBudget(space, loopCount, 0).computeNodeBytes(DiskBudget.Use.SPARE) >= dataBytes;
+    return new DiskBudget(measureSpace(), loopCount, 0).computeNodeBytes(DiskBudget.Use.SPARE)
+        >= dataBytes;
+  }
+
+  DiskSpace measureSpace() {
+    return new DiskSpace(getFreeBytes(), path.toFile().getTotalSpace());
+  }
+
+  /** The engines must be closed. */
+  long measureStateBytes() {
+    return listLoopPaths().mapToLong(RocksDbDirectory::measureDatabaseBytes).sum();
+  }
+
+  /** Keeps the logs and the records. The engines must be closed. */
+  void deleteStates() {
+    listLoopPaths().forEach(RocksDbDirectory::deleteDatabases);
+  }
+
+  private Stream<Path> listLoopPaths() {
+    return IntStream.range(0, countLoopDirectories(path))
+        .mapToObj(loopIndex -> path.resolve(LOOP_PREFIX + loopIndex));
   }
 
   /** Returns the cluster of the node record, unless that has none or is lost. */

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.Key;
+import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.formation.NodeRecordFile;
+import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -38,6 +41,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ThreeNodeClusterTest {
+  private static final long REPAIR_BYTES_PER_SECOND = 1000;
+  private static final long SMALL_DISK_BYTES = 800 << 20;
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
 
   @TempDir private Path directory;
@@ -205,6 +210,47 @@ class ThreeNodeClusterTest {
     waitUntil(this::hasPreferredLeaders);
     cluster.stopNodes(2);
     verifyValues();
+  }
+
+  @Test
+  void deletesTheStateOnAFullDiskOnlyIfItsRepairFitsAndIsDue() throws Exception {
+    commitTransactions(10, 16 << 10);
+    ConnectString expectedNodes =
+        new ConnectString(List.of(cluster.getAddress(1), cluster.getAddress(2)))
+            .withClusterId(client.getClusterMap().getClusterId());
+    long repairBytes = 10 * REPAIR_BYTES_PER_SECOND;
+    ReplicaInspector inspector =
+        (otherNodes, nodeId) -> {
+          assertThat(otherNodes).isEqualTo(expectedNodes);
+          assertThat(nodeId).isEqualTo(3);
+          return OptionalLong.of(repairBytes);
+        };
+    cluster.stopNodes(3);
+
+    try (DataDirectory files = DataDirectory.lockDirectory(cluster.getDirectory(3))) {
+      long stateBytes = files.measureStateBytes();
+      // The floor of spare space is three eighths of a small disk.
+      long freeBytes = SMALL_DISK_BYTES * 3 / 8 + repairBytes - stateBytes;
+      runFullDiskRecovery(files, ReplicaInspector.NONE, freeBytes, /* downtimeSeconds= */ 10);
+      runFullDiskRecovery(files, inspector, freeBytes - 1, /* downtimeSeconds= */ 10);
+      runFullDiskRecovery(files, inspector, freeBytes, /* downtimeSeconds= */ 9);
+      assertThat(files.measureStateBytes()).isPositive().isEqualTo(stateBytes);
+
+      runFullDiskRecovery(files, inspector, freeBytes, /* downtimeSeconds= */ 10);
+      assertThat(files.measureStateBytes()).isZero();
+    }
+
+    cluster.startNodes(3);
+    waitUntil(this::hasPreferredLeaders);
+    cluster.stopNodes(2);
+    verifyValues();
+  }
+
+  private static void runFullDiskRecovery(
+      DataDirectory files, ReplicaInspector inspector, long freeBytes, int downtimeSeconds) {
+    new FullDiskRecovery(files, inspector, REPAIR_BYTES_PER_SECOND)
+        .discardStateIfRepairable(
+            new DiskSpace(freeBytes, SMALL_DISK_BYTES), Duration.ofSeconds(downtimeSeconds));
   }
 
   /** Values of 100 bytes are in table files, and those of 16 KiB in blob files. */

@@ -75,6 +75,30 @@ public final class RocksDbDirectory implements EngineDirectory {
     }
   }
 
+  /** Returns the size of the closed databases in the loop directory {@code path}. */
+  public static long measureDatabaseBytes(Path path) {
+    return listDatabases(path).stream()
+        .flatMap(database -> listRegularFiles(database).stream())
+        .mapToLong(file -> file.toFile().length())
+        .sum();
+  }
+
+  /**
+   * Deletes the closed databases in the loop directory {@code path}. After a crash, the rest of one
+   * counts as damaged.
+   */
+  public static void deleteDatabases(Path path) {
+    listDatabases(path).forEach(RocksDbDirectory::deleteDatabase);
+  }
+
+  /** Returns the oldest generation first. */
+  private static List<Path> listDatabases(Path path) {
+    return listGenerations(LocalDirectory.openDirectory(path)).stream()
+        .sorted()
+        .map(number -> path.resolve(formatName(number)))
+        .toList();
+  }
+
   /** Returns the damaged databases that a later one has replaced in the loop directory. */
   public static List<Path> listPredecessors(Path path) {
     List<Path> databases =
@@ -235,7 +259,7 @@ public final class RocksDbDirectory implements EngineDirectory {
   private static void deleteDatabase(Path database) {
     List<Path> files = listRegularFiles(database);
     if (!files.isEmpty()) {
-      LOGGER.info("Deleting the replaced database {}", database);
+      LOGGER.info("Deleting the database {}", database);
     }
     files.forEach(LocalDirectory::deleteTree);
     // A directory that stays has no effect.
