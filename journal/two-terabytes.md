@@ -152,3 +152,32 @@ A review of `678d0f45` had six scripts for large data. Each ran once on a busy m
 | 420 servers with 2 cores, 2 TB | After the fixes of repairs and memory bounds, does the cluster hold 2 TB, serve 20,000 reservations a second beside documents while a lost machine is rebuilt, and return every document? Is the stall in every minute gone? |
 
 The disks set the count of servers. The tunnels took three quarters of a single core, so the servers now have two.
+
+One run of `38867064` with default settings, 1,260 shards and 24 client machines with 4 cores. No machine was excluded. The floor was not measured. The median server lost 4% of its time to steal, and the worst ones 55%.
+
+| Step | Result |
+|---|---|
+| Formation | 33 s |
+| Load 1,966 GB, with 768 batches in flight | 339 s |
+| 20,000 reservations a second on 8 million keys, for 300 s, from 20 machines | 20 of 6 million failed, and 0.12% aborted. Commit p50 20 ms and p99 107 ms; end to end 274 ms |
+| Beside them, 1,400 documents a second from 4 machines | **1.3% of the updates and 0.8% of the reads failed**, with 183 unknown outcomes. Commit p99 664 ms |
+| A server is destroyed after 70 s, and removed | The longest failover of the run took 267 ms. Its 9 replicas were rebuilt after **193 s**; the goal is 180. No reservation failed from then through second 190 |
+| Every document read and checked | 375 s |
+| Peaks of a server | 16.1 GiB of disk, and 2,934 MiB resident of a bound of about 4,000 |
+
+No process exited, and no check found a violation. The replicas' checksums were not compared. The stall in every minute did not occur, but the keepalives and the cores both changed.
+
+**The documents.** Their commit p99 exceeded 1.5 s only in the first 27 s. In that time, the host of one of their four client machines withheld 32 to 53% of its cores. That process grew to its heap's limit, and recovered within 10 s of the steal's end.
+The worst 10 s failed 23% of the updates, which is about that machine's share. The report has no failures by machine, so this cause is inferred.
+
+**Changes of leader.** The reservations' run had 16,229, or 2.6 per shard and minute. The logs of the whole cluster's life give a reason for nearly all:
+
+| Reason | Count |
+|---|---|
+| Another node is healthier | 22,828 |
+| Back to the preferred leader; a node warms up; the group gathers | 7,023; 2,726; 385 |
+| A slow loop, a stalled disk, or saturation | 431 |
+| An election after a leader's silence | 318, including those for the destroyed server |
+
+With two cores, a leader's wake-up delay has bursts of about three times its long-term mean, while its followers measure none. `OwnDelayEstimator` works as designed: the median difference at a node's first transfer was 1.7 ms, and at its sixth 2.5 ms.
+But the bursts pass that too, so each group moves about every 23 s. That was not changed, and its share of the p99 was not measured.

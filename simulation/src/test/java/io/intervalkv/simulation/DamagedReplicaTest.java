@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the states and logs of single replicas, on three nodes with one loop each. */
@@ -80,6 +81,36 @@ class DamagedReplicaTest {
 
     nodes.getFirst().getDisk().engines().getFirst().setMaxCopyShare(1);
 
+    verifyRecovery();
+  }
+
+  /** The damaged replica votes, but drops all appends beyond its backlog. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "1, false", "2, false"})
+  void servesAfterARestartBesideAReplicaThatWaitsForARewrite(int nodeIndex, boolean isCleanStop) {
+    corruptStateWithoutSpace(/* isInTable= */ false);
+    for (int count = 0; count < 40; count++) {
+      cluster.waitForResult(
+          database.runTransactionAsync(
+              transaction -> {
+                transaction.put(ScriptedClusterFixture.findKey(database, 2), new byte[1 << 20]);
+                return CompletableFuture.completedFuture(true);
+              }));
+    }
+    SimulatedNode node = nodes.get(nodeIndex);
+
+    if (isCleanStop) {
+      cluster.waitForResult(node.drainLeaderships());
+    }
+    node.kill();
+    node.start();
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    if (!isCleanStop) {
+      node.confirmDisk();
+    }
+    commitValues();
+
+    nodes.getFirst().getDisk().engines().getFirst().setMaxCopyShare(1);
     verifyRecovery();
   }
 

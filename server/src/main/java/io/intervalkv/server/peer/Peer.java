@@ -6,6 +6,8 @@ import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.transport.Connection;
 import io.intervalkv.transport.ConnectionListener;
 import io.intervalkv.transport.Handshake;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,8 +29,8 @@ public final class Peer {
   private static final int REPLICATION_TIMEOUT_MULTIPLIER = 4;
 
   /**
-   * For how many idle ticks a {@link PeerFrame.PortProbeFailure}, its confirmation or a {@link
-   * PeerFrame.LogStall} is valid.
+   * For how many idle ticks a {@link PeerFrame.PortProbeFailure}, its confirmation, a {@link
+   * PeerFrame.LogStall} or a {@link PeerFrame.ReplicaStall} is valid.
    */
   private static final int PROBE_FAILURE_TICK_COUNT = 3;
 
@@ -61,6 +63,7 @@ public final class Peer {
   private long probeFailureExpiryNanos = Long.MIN_VALUE;
   private long confirmationExpiryNanos = Long.MIN_VALUE;
   private long logStallExpiryNanos = Long.MIN_VALUE;
+  private final Map<Integer, Long> stallExpiryNanosByShardId = new HashMap<>();
   private long voteBudgetBytes = Long.MAX_VALUE;
   private boolean isReachable;
   private String lastRefusal = "";
@@ -111,6 +114,8 @@ public final class Peer {
               confirmationExpiryNanos = computeExpiryNanos();
             } else if (frame instanceof PeerFrame.LogStall) {
               logStallExpiryNanos = computeExpiryNanos();
+            } else if (frame instanceof PeerFrame.ReplicaStall stall) {
+              stallExpiryNanosByShardId.put(stall.shardId(), computeExpiryNanos());
             } else if (frame instanceof PeerFrame.Ping ping) {
               rollbackDetector.verifyPing(ping, loop.getMonotonicNanos());
               (isControl ? replication : control).retainIncarnation(ping.incarnation());
@@ -189,9 +194,22 @@ public final class Peer {
     return loop.getMonotonicNanos() < logStallExpiryNanos;
   }
 
-  /** Returns whether the peer can take part in an election or a commit. */
-  public boolean canJoinQuorum() {
-    return isResponsive() && !isLogStalled();
+  /** Returns whether the peer reports that it may store no further entry of the shard. */
+  public boolean isStalled(int shardId) {
+    return isLogStalled()
+        || (!stallExpiryNanosByShardId.isEmpty()
+            && loop.getMonotonicNanos()
+                < stallExpiryNanosByShardId.getOrDefault(shardId, Long.MIN_VALUE));
+  }
+
+  /** Returns whether the peer can take part in both an election and a commit of the shard. */
+  public boolean canJoinQuorum(int shardId) {
+    return isResponsive() && !isStalled(shardId);
+  }
+
+  /** See {@link PeerFrame.ReplicaStall}. */
+  public void sendReplicaStall(int shardId) {
+    heartbeats.addTickFrame(new PeerFrame.ReplicaStall(shardId));
   }
 
   /** Returns the monotonic time of the latest ping. Unlike timeouts, it does not count ticks. */
@@ -428,6 +446,7 @@ public final class Peer {
     detector.recordPing(ping, ping.incarnation() != incarnation);
     if (ping.incarnation() != incarnation) {
       logStallExpiryNanos = Long.MIN_VALUE;
+      stallExpiryNanosByShardId.clear();
     }
     incarnation = ping.incarnation();
     lastPingSentNanos = ping.sentNanos();

@@ -113,6 +113,18 @@ public sealed interface PeerFrame extends Encodable {
   }
 
   /**
+   * Sent in every tick, from format 7 on, while the sender's replica can neither apply entries nor
+   * install a snapshot. It drops all appends once its backlog is full.
+   */
+  record ReplicaStall(int shardId) implements PeerFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(22);
+      writer.writeVarLong(shardId);
+    }
+  }
+
+  /**
    * Carries a Raft message.
    *
    * @param senderPosition covers the votes and entries that {@code message} reports as durable
@@ -419,6 +431,7 @@ public sealed interface PeerFrame extends Encodable {
           case 19 -> new PortProbeFailure();
           case 20 -> new BlockedPortConfirmation();
           case 21 -> new LogStall();
+          case 22 -> new ReplicaStall(reader.readVarInt());
           case 32 ->
               new PromiseUpdate(
                   reader.readVarInt(),

@@ -140,9 +140,13 @@ final class RepairReceiver {
     }
   }
 
+  boolean isAwaitingRewrite() {
+    return state.isAwaitingRewrite();
+  }
+
   /** Called in each tick, and after each event of a step. */
   void advanceRepair() {
-    if (isClosed || state.isAwaitingRewrite()) {
+    if (isClosed || isAwaitingRewrite()) {
       return;
     }
     if (isRepairing && state.isComplete()) {

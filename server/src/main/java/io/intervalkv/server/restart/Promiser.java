@@ -212,7 +212,7 @@ final class Promiser {
   }
 
   private boolean isReachable(int memberId) {
-    return memberId == raft.getMemberId() || peers.apply(memberId).canJoinQuorum();
+    return memberId == raft.getMemberId() || peers.apply(memberId).canJoinQuorum(shardId);
   }
 
   /**

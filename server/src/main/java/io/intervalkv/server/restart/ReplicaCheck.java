@@ -119,20 +119,20 @@ final class ReplicaCheck {
         isLeadingWithQuorum(),
         listOtherMembers().stream()
             .filter(raft.getMembership().voters()::contains)
-            .allMatch(voterId -> witnesses.apply(voterId).peer.canJoinQuorum()),
+            .allMatch(voterId -> witnesses.apply(voterId).peer.canJoinQuorum(shardId)),
         raft.getLastPosition(),
         raft.getMembership(),
         raft.getCommitIndex());
   }
 
-  /** A voter whose log stalls answers heartbeats, so a leader may be unable to admit another. */
+  /** A stalled voter answers heartbeats, so a leader may be unable to admit another. */
   private boolean isLeadingWithQuorum() {
     if (raft.getRole() != RaftRole.LEADER) {
       return false;
     }
     List<FollowerStatus> followers = raft.getFollowerStatuses();
     Predicate<FollowerStatus> isStalled =
-        follower -> witnesses.apply(follower.memberId()).peer.isLogStalled();
+        follower -> witnesses.apply(follower.memberId()).peer.isStalled(shardId);
     List<Integer> absentIds =
         followers.stream()
             .filter(isStalled.or(follower -> follower.isRecovering() || !follower.isResponsive()))

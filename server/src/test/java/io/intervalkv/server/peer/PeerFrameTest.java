@@ -113,6 +113,7 @@ class PeerFrameTest {
     frames.add(new PeerFrame.PortProbeFailure());
     frames.add(new PeerFrame.BlockedPortConfirmation());
     frames.add(new PeerFrame.LogStall());
+    frames.add(new PeerFrame.ReplicaStall(7));
     frames.add(new PeerFrame.RepairStatus(7, -5, true, 6));
     frames.add(
         new PeerFrame.Handover(
