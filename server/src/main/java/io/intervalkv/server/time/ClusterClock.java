@@ -297,12 +297,18 @@ public final class ClusterClock {
     isCurrent |= sample.isCurrent();
   }
 
-  /** Keeps the lower of two upper bounds without a lease, unless the lower bound disproves it. */
+  /**
+   * Of two upper bounds without a lease, keeps that of the later epoch, which may have begun with a
+   * step, and otherwise the lower one. The lower bound must not disprove it.
+   */
   private void adoptHoldover(TimeSample sample, Interval candidate, long nowMicros) {
-    long widthMicros = candidate.computeWidthMicros(nowMicros);
-    if (candidate.upper().extendAsUpper(nowMicros) >= interval.lower().extendAsLower(nowMicros)
-        && (interval.upper().micros() == 0
-            || widthMicros < interval.computeWidthMicros(nowMicros))) {
+    boolean isPreferred =
+        sample.epoch() != epoch && interval.isInHoldover(nowMicros)
+            ? sample.epoch() > epoch && candidate.isInHoldover(nowMicros)
+            : interval.upper().micros() == 0
+                || candidate.computeWidthMicros(nowMicros) < interval.computeWidthMicros(nowMicros);
+    if (isPreferred
+        && candidate.upper().extendAsUpper(nowMicros) >= interval.lower().extendAsLower(nowMicros)) {
       epoch = sample.epoch();
       wallOffsetMicros = sample.wallOffsetMicros();
       interval = candidate;

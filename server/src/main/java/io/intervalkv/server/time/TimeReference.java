@@ -55,6 +55,9 @@ public final class TimeReference {
   /** Limits the step that a correction of the wall clocks during an outage causes. */
   private static final long MAX_ESTIMATE_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
 
+  /** The higher bits of an epoch's id are its first cluster time, so later epochs compare higher. */
+  private static final int EPOCH_RANDOM_BITS = 12;
+
   /** A period without a step of the cluster time. */
   private static final class Epoch {
     final long id;
@@ -321,12 +324,14 @@ public final class TimeReference {
 
   private Epoch createEpoch(long offsetMicros, long uncertaintyMicros, long inheritedExpiryMicros) {
     survey = null;
+    long nowMicros = clock.getRawMicros();
+    long startMillis = Math.max(1, TimeUnit.MICROSECONDS.toMillis(nowMicros + offsetMicros));
     return new Epoch(
-        loop.getRandom().nextLong(1, Long.MAX_VALUE),
+        (startMillis << EPOCH_RANDOM_BITS) + loop.getRandom().nextLong(1L << EPOCH_RANDOM_BITS),
         offsetMicros,
         uncertaintyMicros,
         inheritedExpiryMicros,
-        clock.getRawMicros());
+        nowMicros);
   }
 
   /** Returns whether each node of the cluster has lost its lease, so that none must expire. */

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterClockTest {
   private static final long ORIGIN_MICROS = 1_800_000_000_000_000L;
@@ -112,16 +113,28 @@ class ClusterClockTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, true", "30000, false", "-5000, false"})
-  void adoptsALowerUpperBoundWithoutALeaseUnlessItIsDisproved(long leadMicros, boolean isAdopted) {
+  @CsvSource({
+    "0, 1000, true",
+    "0, 30000, false",
+    "0, -5000, false",
+    "1, 1000, true",
+    "1, 30000, true",
+    "1, 100000, false",
+    "1, -5000, false",
+    "-1, 1000, false"
+  })
+  void adoptsAnUpperBoundWithoutALeaseIfItIsOfALaterEpochOrLower(
+      long epochOffset, long leadMicros, boolean isAdopted) {
     exchangeSample(100, 100);
     advanceTime(2 * ClusterClock.LEASE_MICROS);
+    long holdoverMicros = clock.getHoldoverMicros();
 
     clock.addSample(
-        new TimeSample(0, getTrueMicros() + leadMicros, EPOCH + 1, 0, 0, true),
+        new TimeSample(0, getTrueMicros() + leadMicros, EPOCH + epochOffset, 0, 0, true),
         clock.getRawMicros());
 
-    assertThat(clock.createSample().epoch()).isEqualTo(isAdopted ? EPOCH + 1 : EPOCH);
+    assertThat(clock.getHoldoverMicros() != holdoverMicros).isEqualTo(isAdopted);
+    assertThat(clock.createSample().epoch()).isEqualTo(isAdopted ? EPOCH + epochOffset : EPOCH);
     assertThat(clock.getHoldoverMicros()).isGreaterThan(getTrueMicros());
     assertThat(clock.getLatestMicros()).isZero();
   }
@@ -207,6 +220,26 @@ class ClusterClockTest {
 
     assertThat(clock.requestTime()).isTrue();
     assertThat(clock.getLatestMicros()).isZero();
+  }
+
+  /** This node and its peer are in holdover, and only the peer hears the restarted node. */
+  @Test
+  @ExpectedToFail(value = "wall clocks end the holdover", withExceptions = AssertionError.class)
+  void staysAboveAPeerThatHearsANodeWithLeadingWallClocks() {
+    exchangeSample(100, 100);
+    ClusterClock peer = new ClusterClock(() -> elapsedMicros * 1000);
+    ClusterClock restarted = new ClusterClock(() -> elapsedMicros * 1000);
+    restarted.setWallEstimate(new TimeBound(getTrueMicros() + 100_000, elapsedMicros));
+    restarted.requestTime();
+    for (int second = 0; second < 7; second++) {
+      advanceTime(1_000_000);
+      restarted.isUsable();
+      peer.addSample(clock.createSample(), peer.getRawMicros());
+    }
+
+    peer.addSample(restarted.createSample(), peer.getRawMicros());
+
+    assertThat(clock.readTime().versionMicros()).isGreaterThan(peer.getEarliestMicros());
   }
 
   private long getTrueMicros() {
