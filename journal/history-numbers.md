@@ -35,7 +35,7 @@ A term has 32 bits of wall-clock seconds, 11 random bits and 20 bits that count 
 | The position that peers remember of a confirmed log rises to the history number | The returning member remembers the lost, higher one, and would call that disk old at its next start |
 | A leader whose membership is behind the map [repeats the move](bugs/confirmation-discards-completed-move.md) | The map outlives a discarded log on the other nodes |
 | A node refuses a map that undoes the moves of one of its shards, and the leader corrects it | See [below](#discarded-moves) |
-| A member with a leader ignores the messages of earlier histories | Its reply would teach the term to the targets of discarded moves. As a majority of the old membership, they would draw a later number, and erase the later commits |
+| A member that knows of a commit in a history supports no log of an earlier one, and passes that on with the term | See [below](#the-earlier-history-has-a-majority) |
 | The map's epoch rises to the metadata shard's history number | Nodes adopt the highest epoch, so a returning node would spread a discarded map. The time's epochs are random, and needed nothing |
 
 Feed cursors keep their [chained checksum](change-feed.md). It expires only a cursor that has read a lost change; a history number would expire all after each truthful confirmation.
@@ -57,31 +57,48 @@ These options were compared by reasoning.
 | A node refuses a map that drops a replica of a hosted shard without a later report | The targets keep their data, and the leader keeps the addresses of added nodes. The node [passes that map to its routers](bugs/moved-metadata-shard-blocked-map-correction.md), where the leader reads it |
 | A leader whose membership is ahead of that map first commits a higher generation without learners | No leader with a discarded map then continues a move. The generation also orders delayed reports |
 | It asks the map's replicas for their terms, and needs a majority without a later history | The report deletes them. After 60 s without that majority it reports anyway, because replaced machines never answer |
-| A confirmed shard reports its history number as its generation | The nodes of its discarded history then adopt the map, and their reports no longer count |
-| The report restores added nodes and loops | Replacing a node is the usual reason for moves |
-| If another node has taken a voter's id, the map only raises its generation, and only for a minority | The leader then moves that replica back. A majority would be deleted |
+| A confirmed shard reports its voters, with its history number as the generation. Until then, its nodes refuse each map that drops one of its replicas | The nodes of its discarded history then adopt the map, and their reports no longer count. `node.meta` has the number, because a map can arrive before the log is open |
+| The report restores the voters' nodes and loops | Replacing a node is the usual reason for moves |
+| A confirmed map skips 1,000 node ids | New nodes would [take those of discarded additions](bugs/confirmed-map-reused-node-ids.md) |
+| If another node has a voter's address or id, the map only raises its generation, and only for a minority | The leader then moves that replica back. A majority would be deleted |
 
-It needs format 7, and runs only in a cluster whose metadata shard was ever confirmed. After a restart of all nodes, a shard whose third voter is the rolled-back disk needs its own, truthful confirmation before it can report.
+It needs format 7, and runs only if that shard or the metadata shard was ever confirmed. After a restart of all nodes, a shard whose third voter is the rolled-back disk needs its own, truthful confirmation before it can report.
 A node that the report restores may already have exited as a removed one; it must join again.
 
-A first version had no rule about the messages of earlier histories. In 2 of 3 seeds of one scripted case, the old majority learned the term from a shared member, won, and was then deleted by the map.
+## The earlier history has a majority
+
+After a discarded move, both histories can have a majority, each of its own membership. The earlier one learned the later term from a shared member, drew a higher number, and [won](bugs/earlier-history-won-without-a-leader.md).
+Only the first and the last option were built.
+
+| Option | Verdict |
+|---|---|
+| A member with a leader ignores earlier histories | It fails without a leader. It also [hung a shard](bugs/incomplete-replica-ignored-earlier-history.md). Format 6 keeps it |
+| An election that draws a number needs a majority of the map's replicas | A surviving map lists the earlier history, which would then always win |
+| It needs a majority of the voters that drew the present number | Safe at all times. But a candidate that is cut off after its draw, and returns after two moves, stops a healthy shard for good, without any false confirmation |
+| **The vote floor rises to each history with a commit, and travels with the term** | The floor is durable already. It holds after a truthful confirmation too, because each later leader has that commit |
+
+A `HistoryNotice` is the only message that takes a member to a later history; any other is dropped and answered with a notice. So the earlier history stops at its first contact, instead of acknowledging commits that will be lost.
+An election with a confirmed supporter skips 4,096 numbers, and so exceeds what the others draw from the confirmation's own term.
 
 ## Format 6
 
-No message or file has a new field, and release 0.3.0 accepts any term and epoch. So the rules apply before a finalization too, except the correction of the map. A node that still runs 0.3.0 has its old
+No message or file has a new field, and release 0.3.0 accepts any term and epoch. So the rules apply before a finalization too, except the notices and the correction of the map. A node that still runs 0.3.0 has its old
 faults: it can stop when it returns with discarded commits, or when another node does.
 
 ## Limits
 
 - Two histories that know nothing of each other can only be ordered by clocks. The later confirmation wins if the wall clocks differ by less than the time between both. Within one second, two draw the same number with a probability of 1 in 2,048.
-- If a false confirmation leaves the old history a majority of a changed membership, both serve, and the commits of one are lost when they meet. That is the old one, unless the later one has no leader at that moment.
-  If the old one wins after the map has recorded the later one, its nodes delete their replicas too, and the shard needs a restore.
+- If a false confirmation leaves the old history a majority of a changed membership, both serve, and the old one's commits are lost when they meet.
+- The old one still wins if it hears the term of the confirmed election in the few round trips before the first commit, and is then cut off again. It cannot tell that election from a failed one, after which it must continue.
+  Hiding the term from all but the supporters would close this for three replicas. A supporter must then give up the history before it answers anyone, which changes each election after a truthful confirmation; it was not built.
+- If the confirmed history loses its majority for good, members that know of its commits elect no earlier log, also after another confirmation. The shard then needs a restore.
 - A snapshot from a leader that cannot commit yet may be earlier than the flushed position in the same history. A crash before the next flush then makes the loop rebuild its state.
 
 ## Cost
 
 - A member that was absent during a confirmation, also a truthful one, and that needs a repair, copies the whole shard. Keeping its rows would need the index at which each history began, which is a new format.
 - After a confirmation, a term takes 9 bytes instead of 1 or 2 in that shard's messages, and twice that in each stored entry. After one of the metadata shard, each request and Raft frame has 5 to 7 more bytes for the epoch. `status` shows these large numbers.
+- After each confirmation, a leader reports its voters once, which restarts a running move. A member needs one more round trip to enter a history. After one of the metadata shard, the ids of new nodes are higher by 1,000.
 - Nothing else changes on the path of a commit, apart from two comparisons per event.
 
 ## Results
@@ -105,4 +122,5 @@ and again after all nodes had gone back to 0.3.0.
   looked replaced, so no election succeeded, and no snapshot came. They now renounce on a peer's report.
 - **"The epoch's jump raises the log's position."** A log finishes its check before its node learns that epoch. In 1 of 1,200 seeds all nodes then lost power, and the returning member proved the confirmed disk old. With its own log discarded too, the shard hung.
 - **"A higher epoch only protects."** Reading the limits again showed that it made the targets of discarded moves delete the last copies of a shard that nobody had confirmed.
+- **"The loss needs a confirmed metadata shard."** With a surviving map, the confirmed nodes deleted their replicas as soon as the partition healed. The first scripted cases passed without any fix, because the confirmed map had recorded the history before.
 - **"Each returning member reports a divergence."** One that restarts without a flush has forgotten its commit index, and discards the entries like any uncommitted ones. The scripted cases write until it has flushed.

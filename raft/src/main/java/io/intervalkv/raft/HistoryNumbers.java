@@ -20,6 +20,9 @@ public final class HistoryNumbers {
   /** Leaves 2^24 seconds for the histories after one with the highest time. */
   private static final long MAX_SECONDS = (1L << 32) - (1L << 24);
 
+  /** Covers two draws of other members. */
+  private static final long CONFIRMED_MARGIN = 2L << RANDOM_BITS;
+
   private HistoryNumbers() {}
 
   /** Returns the number of the history that {@code term} belongs to; the first one is 0. */
@@ -30,6 +33,18 @@ public final class HistoryNumbers {
   /** Returns whether both terms belong to one history. */
   public static boolean isSameHistory(long firstTerm, long secondTerm) {
     return getHistoryNumber(firstTerm) == getHistoryNumber(secondTerm);
+  }
+
+  static long getFirstTerm(long historyNumber) {
+    return historyNumber << ELECTION_BITS;
+  }
+
+  /**
+   * Returns the first term of an election that a confirmed process supports. It exceeds those that
+   * the members of a discarded history draw if they hear of the confirmation before that election.
+   */
+  static long drawConfirmedTerm(long currentTerm, RandomGenerator random) {
+    return drawFirstTerm(currentTerm + getFirstTerm(CONFIRMED_MARGIN), 0, random);
   }
 
   /**

@@ -119,4 +119,9 @@ public interface RaftHost {
   default boolean canFetchEntries() {
     return true;
   }
+
+  /** Returns whether all members understand a {@link RaftMessage.HistoryNotice}. */
+  default boolean canSendHistoryNotices() {
+    return true;
+  }
 }

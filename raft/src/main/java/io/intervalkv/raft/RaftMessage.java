@@ -143,6 +143,15 @@ public sealed interface RaftMessage {
       long term, Credential credential, long candidateToken, boolean isPreVote, boolean isGranted)
       implements RaftMessage {}
 
+  /**
+   * The only message that takes its receiver to a later {@linkplain HistoryNumbers history}, so
+   * that no member has the term of a history without the sender's knowledge of its commits. A
+   * receiver in a later history answers with its own notice.
+   *
+   * @param committedHistoryNumber the sender's {@link RaftReplica#getCommittedHistoryNumber}
+   */
+  record HistoryNotice(long term, long committedHistoryNumber) implements RaftMessage {}
+
   /** Tells the target of a leadership transfer to start an election without a pre-vote. */
   record TimeoutNow(long term) implements RaftMessage {}
 

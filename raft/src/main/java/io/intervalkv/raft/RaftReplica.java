@@ -432,6 +432,14 @@ public final class RaftReplica {
     return context.getTerm();
   }
 
+  /**
+   * Returns the number of the latest history in which this member knows of a commit. It supports no
+   * log of an earlier one, also after a restart.
+   */
+  public long getCommittedHistoryNumber() {
+    return context.termState.getCommittedHistoryNumber();
+  }
+
   public long getCommitIndex() {
     return log.getCommitIndex();
   }

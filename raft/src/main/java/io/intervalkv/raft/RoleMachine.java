@@ -5,6 +5,7 @@ import io.intervalkv.raft.RaftMessage.AppendRequest;
 import io.intervalkv.raft.RaftMessage.AppendResponse;
 import io.intervalkv.raft.RaftMessage.Heartbeat;
 import io.intervalkv.raft.RaftMessage.HeartbeatResponse;
+import io.intervalkv.raft.RaftMessage.HistoryNotice;
 import io.intervalkv.raft.RaftMessage.TimeoutNow;
 import io.intervalkv.raft.RaftMessage.VoteRequest;
 import io.intervalkv.raft.RaftMessage.VoteResponse;
@@ -102,6 +103,7 @@ final class RoleMachine {
   }
 
   void flushMessages() {
+    recordOwnCommit();
     if (leader != null) {
       leader.flushReplication();
       Admission successor = leader.findConfirmedSuccessor();
@@ -113,9 +115,38 @@ final class RoleMachine {
     }
   }
 
+  /** Precedes each acknowledgement, so a majority has the floor before any client's commit. */
+  private void recordOwnCommit() {
+    TermState termState = context.termState;
+    if (HistoryNumbers.getHistoryNumber(context.getTerm()) > termState.getCommittedHistoryNumber()
+        && context.host.canSendHistoryNotices()) {
+      long commitTerm = context.log.getEntries().getTerm(context.log.getCommitIndex());
+      termState.recordCommittedHistory(HistoryNumbers.getHistoryNumber(commitTerm));
+    }
+  }
+
+  private void sendHistoryNotice(int memberId) {
+    if (context.host.canSendHistoryNotices()) {
+      recordOwnCommit();
+      context.host.sendMessage(
+          memberId,
+          new HistoryNotice(context.getTerm(), context.termState.getCommittedHistoryNumber()));
+    }
+  }
+
   void handleMessage(int senderId, RaftMessage message) {
     if (message.term() > context.getTerm() && !isProspectiveTerm(message)) {
+      if (!(message instanceof HistoryNotice)
+          && !HistoryNumbers.isSameHistory(message.term(), context.getTerm())
+          && context.host.canSendHistoryNotices()) {
+        // The sender answers this earlier term with its notice.
+        sendHistoryNotice(senderId);
+        return;
+      }
       enterTerm(message.term(), 0);
+    }
+    if (message instanceof HistoryNotice notice) {
+      context.termState.recordCommittedHistory(notice.committedHistoryNumber());
     }
     if (message.term() < context.getTerm()) {
       answerObsoleteMessage(senderId, message);
@@ -126,6 +157,7 @@ final class RoleMachine {
       case Heartbeat heartbeat -> followLeader(senderId).handleHeartbeat(heartbeat);
       case RaftMessage.SnapshotOffer offer -> followLeader(senderId).handleOffer(offer);
       case RaftMessage.EntryRequest request -> followLeader(senderId).handleEntryRequest(request);
+      case HistoryNotice _ -> {}
       case VoteRequest request -> handleVoteRequest(senderId, request);
       case VoteResponse response -> {
         if (election != null) {
@@ -156,6 +188,11 @@ final class RoleMachine {
       }
       case HeartbeatResponse response -> {
         if (leader != null) {
+          // This follower may have entered the history before its first commit.
+          if (context.termState.getCommittedHistoryNumber() > 0
+              && response.matchIndex() <= leader.getInheritedPosition().index()) {
+            sendHistoryNotice(senderId);
+          }
           leader.handleHeartbeatResponse(senderId, response);
         }
       }
@@ -226,6 +263,17 @@ final class RoleMachine {
    * otherwise ignore the leader forever.
    */
   private void answerObsoleteMessage(int senderId, RaftMessage message) {
+    if (!HistoryNumbers.isSameHistory(message.term(), context.getTerm())) {
+      if (context.host.canSendHistoryNotices()) {
+        sendHistoryNotice(senderId);
+        return;
+      }
+      // Without a notice, the targets of discarded moves could use the term to win as a majority.
+      // A leader informs all of its members itself.
+      if (leader != null || electionTimer.hasLeaderContact()) {
+        return;
+      }
+    }
     if (message instanceof Heartbeat || message instanceof VoteRequest) {
       refuseVote(senderId, false);
     }
@@ -385,10 +433,12 @@ final class RoleMachine {
   /** The term continues the history of this log only if no confirmation has intervened. */
   private void startElection(boolean hasConfirmedSupporter) {
     long nextTerm = context.getTerm() + 1;
-    if (hasConfirmedSupporter
-        || !HistoryNumbers.isSameHistory(nextTerm, context.log.getEntries().getLastTerm())) {
+    if (hasConfirmedSupporter) {
+      nextTerm = HistoryNumbers.drawConfirmedTerm(context.getTerm(), random);
+    } else if (!HistoryNumbers.isSameHistory(nextTerm, context.log.getEntries().getLastTerm())) {
       nextTerm = HistoryNumbers.drawFirstTerm(context.getTerm(), 0, random);
     }
+    boolean isHistoryNew = !HistoryNumbers.isSameHistory(nextTerm, context.getTerm());
     enterTerm(nextTerm, context.memberId);
     electionTimer.restartTimeout();
     Election startedElection = new Election(context, /* isPreVote= */ false);
@@ -399,6 +449,11 @@ final class RoleMachine {
         () -> {
           if (context.getTerm() == term && getRole() == RaftRole.CANDIDATE) {
             electionTimer.restartTimeout();
+            if (isHistoryNew) {
+              context.log.getMembership().voters().stream()
+                  .filter(voterId -> voterId != context.memberId)
+                  .forEach(this::sendHistoryNotice);
+            }
             startedElection.requestVotes();
             concludeElection();
           }

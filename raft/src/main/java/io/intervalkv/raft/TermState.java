@@ -40,6 +40,20 @@ final class TermState {
     }
   }
 
+  /** No log of an earlier history than that of the vote floor can win an election. */
+  long getCommittedHistoryNumber() {
+    return HistoryNumbers.getHistoryNumber(state.voteFloorTerm());
+  }
+
+  /** Raises the vote floor to the start of a history that has a committed entry. */
+  void recordCommittedHistory(long historyNumber) {
+    if (historyNumber > getCommittedHistoryNumber()) {
+      saveState(
+          new HardState(
+              state.term(), state.votedFor(), HistoryNumbers.getFirstTerm(historyNumber)));
+    }
+  }
+
   boolean isVoteFloorRaised() {
     return isDurable() && state.voteFloorTerm() == state.term();
   }

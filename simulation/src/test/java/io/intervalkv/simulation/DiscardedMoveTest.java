@@ -8,8 +8,12 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
+import io.intervalkv.raft.HistoryNumbers;
+import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.server.metadata.MembershipSettings;
+import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.simulation.check.PlacementConvergence;
 import io.intervalkv.simulation.check.ReplicaComparator;
 import io.intervalkv.simulation.cluster.ClusterConfiguration;
@@ -17,17 +21,24 @@ import io.intervalkv.simulation.cluster.SimulatedClient;
 import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedDisk;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.Partition;
+import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A false confirmation discards moves: from the logs of their shards, or from the map. */
 class DiscardedMoveTest {
@@ -116,6 +127,28 @@ class DiscardedMoveTest {
     assertRecovery(otherShard, 1);
   }
 
+  @Test
+  void servesAShardOnAddedNodesAfterTheConfirmedMapHasAddedOthers() {
+    Partition partition =
+        discardInPartition(
+            () -> {
+              listHosts(otherShard).forEach(this::addReplacement);
+              listHosts(otherShard).forEach(this::drainNode);
+              writeCounter(cluster.startClient(), otherShard, 1);
+            });
+    List<Partition> partitions = new ArrayList<>(List.of(partition));
+    for (int count = 0; count < 2; count++) {
+      SimulatedNode node = cluster.addNode("zone1", 1);
+      partitions.add(isolateMachine(node.getMachine(), partition.targets()));
+      cluster.waitUntil("the join", () -> !node.listMaps().isEmpty());
+    }
+
+    partitions.forEach(cluster.getNetwork()::removePartition);
+    advanceSeconds(10);
+
+    assertRecovery(otherShard, 1);
+  }
+
   /** The discarded metadata shard keeps a leader, so no reply has the confirmed map's epoch. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -158,40 +191,10 @@ class DiscardedMoveTest {
         hasSharedMember
             ? List.of(metadataHosts.getFirst(), metadataHosts.getLast())
             : metadataHosts;
-    ShardInfo shard =
-        firstMap.getDataShards().stream()
-            .filter(candidate -> listHosts(candidate).containsAll(metadataHosts))
-            .findFirst()
-            .orElseThrow();
-    FrameRule laterReports =
-        cluster
-            .getNetwork()
-            .holdFrames(
-                frame ->
-                    frame.request() != null
-                        && frame.request().request() instanceof Request.ReportVoters report
-                        && report.shardId() == shard.shardId()
-                        && report.generation() > Integer.MAX_VALUE);
-    Partition partition =
-        discardInPartition(
-            () -> {
-              sources.forEach(this::drainNode);
-              cluster.waitUntil(
-                  "the moves",
-                  () ->
-                      listHosts(cluster.findLatestMap().orElseThrow().getShard(shard.shardId()))
-                          .stream()
-                          .noneMatch(sources::contains));
-            });
-    SimulatedClient client = cluster.startClient();
-    Partition clientPartition =
-        new Partition(
-            List.of(client.getMachine()),
-            partition.targets(),
-            /* isSymmetric= */ true,
-            /* isLossy= */ true);
-    cluster.getNetwork().addPartition(clientPartition);
-    writeCounter(client, shard, 2);
+    ShardInfo shard = findShardBesideMetadata();
+    FrameRule laterReports = holdReportsOfHistories(shard);
+    Partition partition = discardMoves(shard, metadataHosts, sources);
+    writeInPartition(partition, shard, 2);
     cluster.getNetwork().removePartition(partition);
     advanceSeconds(70);
     assertThat(listHosts(cluster.findLatestMap().orElseThrow().getShard(shard.shardId())))
@@ -201,6 +204,188 @@ class DiscardedMoveTest {
     advanceSeconds(5);
 
     assertRecovery(shard, 2);
+  }
+
+  /** The partition heals while the confirmed history has no leader, and the map lacks it. */
+  @ParameterizedTest
+  @CsvSource({"0,true", "1,true", "2,true", "0,false", "1,false", "2,false"})
+  void keepsALaterCommitOfAConfirmedShardWithoutALeader(
+      int otherSourceIndex, boolean isMapConfirmed) {
+    ShardInfo shard = isMapConfirmed ? findShardBesideMetadata() : otherShard;
+    List<SimulatedNode> hosts = isMapConfirmed ? metadataHosts : listHosts(shard);
+    FrameRule laterReports = holdReportsOfHistories(shard);
+    Partition partition =
+        discardMoves(
+            shard, hosts, Stream.of(0, otherSourceIndex).distinct().map(hosts::get).toList());
+    writeInPartition(partition, shard, 2);
+    FrameRule rule = preventLeader(hosts.subList(0, 2));
+    advanceSeconds(5);
+
+    cluster.getNetwork().removePartition(partition);
+    advanceSeconds(10);
+    rule.remove();
+    laterReports.releaseFrames();
+    advanceSeconds(10);
+
+    assertRecovery(shard, 2);
+  }
+
+  /** The map of the earlier history arrives before the restarted nodes have opened their logs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsConfirmedReplicasThatTheMapHasMovedAcrossARestart(boolean areNodesRemoved) {
+    List<SimulatedNode> hosts = listHosts(otherShard);
+    Partition partition = discardMoves(otherShard, hosts, hosts.subList(0, 2));
+    if (areNodesRemoved) {
+      hosts.subList(0, 2).forEach(host -> setNodeState(host, NodeState.REMOVING));
+      cluster.waitUntil(
+          "the removals", () -> cluster.findLatestMap().orElseThrow().getNodes().size() == 5);
+    }
+    writeInPartition(partition, otherShard, 2);
+    hosts.subList(0, 2).forEach(SimulatedNode::cutPower);
+
+    cluster.getNetwork().removePartition(partition);
+    hosts.subList(0, 2).forEach(SimulatedNode::start);
+    advanceSeconds(10);
+    hosts.forEach(SimulatedNode::confirmDisk);
+    advanceSeconds(10);
+
+    assertRecovery(otherShard, 2);
+  }
+
+  @Test
+  void keepsALaterCommitIfTheEarlierHistoryHearsOfTheConfirmation() {
+    commitAfterABriefContact(/* isElectionOverheard= */ false);
+
+    assertRecovery(otherShard, 2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the earlier history wins", withExceptions = AssertionError.class)
+  void keepsALaterCommitIfTheEarlierHistoryHearsOfTheElection() {
+    commitAfterABriefContact(/* isElectionOverheard= */ true);
+
+    assertRecovery(otherShard, 2);
+  }
+
+  /** The earlier history learns a term of the confirmed one before that has a commit. */
+  private void commitAfterABriefContact(boolean isElectionOverheard) {
+    List<SimulatedNode> hosts = listHosts(otherShard);
+    List<Machine> machines = hosts.stream().limit(2).map(SimulatedNode::getMachine).toList();
+    FrameRule laterVotes = holdVoteRequestsOfHistories(frame -> machines.contains(frame.target()));
+    FrameRule earlierVotes =
+        holdVoteRequestsOfHistories(frame -> !machines.contains(frame.source()));
+    Partition partition = discardMoves(otherShard, hosts, hosts.subList(0, 1));
+    FrameRule maps =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    machines.contains(frame.target())
+                        && (frame.purpose() == Handshake.Purpose.GOSSIP
+                            || frame.reply() instanceof Reply.MapReply));
+    // A contact would prove that the disk of the first node is old.
+    Partition victimPartition = isolateMachine(machines.getFirst(), partition.targets());
+    cluster.getNetwork().removePartition(partition);
+    cluster.waitUntil(
+        "the confirmed term", () -> HistoryNumbers.getHistoryNumber(findTerm(hosts.getLast())) > 0);
+    advanceSeconds(3);
+    long confirmedTerm = hosts.stream().mapToLong(this::findTerm).max().orElseThrow();
+
+    laterVotes.remove();
+    if (isElectionOverheard) {
+      cluster.waitUntil("the election", () -> findTerm(hosts.getLast()) > confirmedTerm);
+    }
+    cluster.getNetwork().addPartition(partition);
+    cluster.getNetwork().removePartition(victimPartition);
+    earlierVotes.remove();
+    maps.remove();
+    advanceSeconds(5);
+    writeInPartition(partition, otherShard, 2);
+    cluster.getNetwork().removePartition(partition);
+    advanceSeconds(20);
+  }
+
+  private FrameRule holdVoteRequestsOfHistories(Predicate<Frame> selector) {
+    return cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                selector.test(frame)
+                    && findRaftMessage(frame) instanceof RaftMessage.VoteRequest request
+                    && HistoryNumbers.getHistoryNumber(request.term()) > 0);
+  }
+
+  private long findTerm(SimulatedNode node) {
+    return node.getReplicas().stream()
+        .filter(replica -> replica.shardId() == otherShard.shardId())
+        .findFirst()
+        .orElseThrow()
+        .term();
+  }
+
+  private static @Nullable RaftMessage findRaftMessage(Frame frame) {
+    return frame.message() instanceof PeerFrame.RaftFrame raftFrame ? raftFrame.message() : null;
+  }
+
+  /** Confirms the first two of {@code hosts}, after {@code sources} were drained. */
+  private Partition discardMoves(
+      ShardInfo shard, List<SimulatedNode> hosts, List<SimulatedNode> sources) {
+    return discardInPartition(
+        hosts.subList(0, 2),
+        () -> {
+          sources.forEach(this::drainNode);
+          cluster.waitUntil(
+              "the moves",
+              () ->
+                  listHosts(cluster.findLatestMap().orElseThrow().getShard(shard.shardId()))
+                      .stream()
+                      .noneMatch(sources::contains));
+        });
+  }
+
+  private FrameRule holdReportsOfHistories(ShardInfo shard) {
+    return cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.request() != null
+                    && frame.request().request() instanceof Request.ReportVoters report
+                    && report.shardId() == shard.shardId()
+                    && report.generation() > Integer.MAX_VALUE);
+  }
+
+  /** Cuts the link between {@code nodes}, and drops their requests for votes. */
+  private FrameRule preventLeader(List<SimulatedNode> nodes) {
+    List<Machine> machines = nodes.stream().map(SimulatedNode::getMachine).toList();
+    return cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                machines.contains(frame.source())
+                    && (machines.contains(frame.target())
+                        || findRaftMessage(frame) instanceof RaftMessage.VoteRequest));
+  }
+
+  private ShardInfo findShardBesideMetadata() {
+    return firstMap.getDataShards().stream()
+        .filter(candidate -> listHosts(candidate).containsAll(metadataHosts))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Partition isolateMachine(Machine machine, List<Machine> targets) {
+    Partition partition =
+        new Partition(List.of(machine), targets, /* isSymmetric= */ true, /* isLossy= */ true);
+    cluster.getNetwork().addPartition(partition);
+    return partition;
+  }
+
+  /** The client reaches only the confirmed nodes. */
+  private void writeInPartition(Partition partition, ShardInfo shard, long value) {
+    SimulatedClient client = cluster.startClient();
+    isolateMachine(client.getMachine(), partition.targets());
+    writeCounter(client, shard, value);
   }
 
   /**
@@ -289,7 +474,10 @@ class DiscardedMoveTest {
 
   /** Returns the partition that separates the two confirmed nodes from the running others. */
   private Partition discardInPartition(Runnable changes) {
-    List<SimulatedNode> confirmedNodes = metadataHosts.subList(0, 2);
+    return discardInPartition(metadataHosts.subList(0, 2), changes);
+  }
+
+  private Partition discardInPartition(List<SimulatedNode> confirmedNodes, Runnable changes) {
     SimulatedNode victim = confirmedNodes.getFirst();
     confirmedNodes.getLast().cutPower();
     SimulatedDisk backup = victim.getDisk().copyBlocks();

@@ -6,8 +6,12 @@ import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.BinaryWriter;
 import io.intervalkv.protocol.codec.Encodable;
+import io.intervalkv.protocol.codec.FormatRange;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +21,23 @@ import org.jspecify.annotations.Nullable;
  * @param cluster null until the node has joined a cluster
  * @param nodeId 0 until the node has joined a cluster
  * @param recoveringShardIds the shards whose replicas lost their data and have not caught up
+ * @param historyNumbersByShardId the latest history with a commit, of hosted and confirmed shards
  */
 public record NodeRecord(
-    long diskId, @Nullable KnownCluster cluster, int nodeId, List<Integer> recoveringShardIds)
+    long diskId,
+    @Nullable KnownCluster cluster,
+    int nodeId,
+    List<Integer> recoveringShardIds,
+    SortedMap<Integer, Long> historyNumbersByShardId)
     implements Encodable {
   public NodeRecord {
     recoveringShardIds = List.copyOf(recoveringShardIds);
+    historyNumbersByShardId = Collections.unmodifiableSortedMap(historyNumbersByShardId);
+  }
+
+  private NodeRecord(
+      long diskId, @Nullable KnownCluster cluster, int nodeId, List<Integer> recoveringShardIds) {
+    this(diskId, cluster, nodeId, recoveringShardIds, new TreeMap<>());
   }
 
   static NodeRecord createUnformatted(long diskId) {
@@ -47,11 +62,24 @@ public record NodeRecord(
   public NodeRecord withMap(ClusterMap map) {
     List<Integer> hostedIds =
         map.listHostedShards(nodeId).stream().map(ShardInfo::shardId).toList();
+    SortedMap<Integer, Long> historyNumbers = new TreeMap<>(historyNumbersByShardId);
+    historyNumbers.keySet().retainAll(hostedIds);
     return new NodeRecord(
         diskId,
         requireCluster().withMap(map),
         nodeId,
-        recoveringShardIds.stream().filter(hostedIds::contains).toList());
+        recoveringShardIds.stream().filter(hostedIds::contains).toList(),
+        historyNumbers);
+  }
+
+  public long getHistoryNumber(int shardId) {
+    return historyNumbersByShardId.getOrDefault(shardId, 0L);
+  }
+
+  public NodeRecord withHistoryNumber(int shardId, long historyNumber) {
+    SortedMap<Integer, Long> historyNumbers = new TreeMap<>(historyNumbersByShardId);
+    historyNumbers.put(shardId, historyNumber);
+    return new NodeRecord(diskId, cluster, nodeId, recoveringShardIds, historyNumbers);
   }
 
   /**
@@ -69,7 +97,11 @@ public record NodeRecord(
 
   public NodeRecord completeRecovery(int shardId) {
     return new NodeRecord(
-        diskId, cluster, nodeId, recoveringShardIds.stream().filter(id -> id != shardId).toList());
+        diskId,
+        cluster,
+        nodeId,
+        recoveringShardIds.stream().filter(id -> id != shardId).toList(),
+        historyNumbersByShardId);
   }
 
   public KnownCluster requireCluster() {
@@ -97,16 +129,29 @@ public record NodeRecord(
     writer.writeNullable(cluster);
     writer.writeVarLong(nodeId);
     writer.writeIntArray(recoveringShardIds.stream().mapToInt(Integer::intValue).toArray());
+    if (writer.getFormatVersion() >= FormatRange.VERSION_7) {
+      historyNumbersByShardId.forEach(
+          (shardId, historyNumber) -> {
+            writer.writeVarLong(shardId);
+            writer.writeVarLong(historyNumber);
+          });
+    }
   }
 
   static NodeRecord decode(BinaryReader reader) {
-    NodeRecord record =
-        new NodeRecord(
-            reader.readLong(),
-            reader.readNullable(KnownCluster::decode),
-            reader.readVarInt(),
-            reader.readList(BinaryReader::readVarInt));
-    reader.requireEnd();
-    return record;
+    return new NodeRecord(
+        reader.readLong(),
+        reader.readNullable(KnownCluster::decode),
+        reader.readVarInt(),
+        reader.readList(BinaryReader::readVarInt),
+        decodeHistoryNumbers(reader));
+  }
+
+  private static SortedMap<Integer, Long> decodeHistoryNumbers(BinaryReader reader) {
+    SortedMap<Integer, Long> historyNumbers = new TreeMap<>();
+    while (reader.hasRemaining()) {
+      historyNumbers.put(reader.readVarInt(), reader.readVarLong());
+    }
+    return historyNumbers;
   }
 }

@@ -512,6 +512,11 @@ final class LoopRuntime
   }
 
   @Override
+  public void recordHistory(int shardId, long historyNumber) {
+    node.recordHistory(shardId, historyNumber);
+  }
+
+  @Override
   public void completeRecovery(int shardId, Runnable onDurable) {
     node.completeRecovery(shardId, () -> loop.execute(onDurable));
   }

@@ -236,6 +236,12 @@ public final class Node {
     executeOnFirstLoop(() -> Objects.requireNonNull(recordUpdater).offerMap(map));
   }
 
+  /** Called on any loop. */
+  void recordHistory(int shardId, long historyNumber) {
+    executeOnFirstLoop(
+        () -> Objects.requireNonNull(recordUpdater).recordHistory(shardId, historyNumber));
+  }
+
   /** Called on any loop, once the node has joined its cluster. */
   void contactUnresponsiveNodes(List<Integer> nodeIds) {
     executeOnFirstLoop(() -> Objects.requireNonNull(gossip).contactUnresponsiveNodes(nodeIds));

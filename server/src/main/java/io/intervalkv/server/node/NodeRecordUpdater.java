@@ -60,10 +60,10 @@ final class NodeRecordUpdater {
   }
 
   /**
-   * Returns whether a confirmation of the metadata shard has removed moves of a hosted shard from
-   * {@code map}, which would delete the replicas on their targets. The shard's leader corrects the
-   * map, and needs the present one until then. Format 6 has no correction, so only a node that
-   * would delete a majority's replica refuses it.
+   * Returns whether {@code map} would delete a replica that the latest history of a hosted shard
+   * needs, because a false confirmation has discarded moves: from the map, or from the shard's log.
+   * The shard's leader corrects the map, and needs the present one until then. Format 6 has no
+   * correction, so only a node that would delete a majority's replica refuses it.
    */
   private boolean hasLostMoves(ClusterMap latestMap, ClusterMap map) {
     for (ShardInfo shard : latestMap.listHostedShards(record.nodeId())) {
@@ -75,12 +75,14 @@ final class NodeRecordUpdater {
               ? !droppedIds.isEmpty()
               : 2 * droppedIds.size() > shard.replicas().size()
                   && droppedIds.stream().anyMatch(id -> Endpoints.getNodeId(id) == record.nodeId());
-      // In one history of the map, only a leader's later report drops a replica.
-      if (isRefused && offered.getReportedGeneration() <= shard.generation()) {
+      // Only a leader's later report drops a replica, and a leader first reports its history.
+      long minGeneration =
+          Math.max(shard.generation() + 1, record.getHistoryNumber(shard.shardId()));
+      if (isRefused && offered.getReportedGeneration() < minGeneration) {
         if (map.getEpoch() > refusedEpoch) {
           refusedEpoch = map.getEpoch();
           LOGGER.error(
-              "This node refuses the map of epoch {}, which would delete replicas of shard {}. A false confirmation of the metadata shard has discarded their moves",
+              "This node refuses the map of epoch {}, which would delete replicas of shard {}. It waits for the shard's leader, because a confirmation may have discarded their moves",
               map.getEpoch(),
               shard.shardId());
         }
@@ -88,6 +90,15 @@ final class NodeRecordUpdater {
       }
     }
     return false;
+  }
+
+  /** The record has the number, because a map can arrive before a loop has opened its log. */
+  void recordHistory(int shardId, long historyNumber) {
+    if (historyNumber > record.getHistoryNumber(shardId)
+        && record.requireCluster().map().getFormat().activeVersion() >= FormatRange.VERSION_7) {
+      record = record.withHistoryNumber(shardId, historyNumber);
+      store.saveRecord(record, () -> {});
+    }
   }
 
   /** A crash before the record is durable only repeats the recovery. */

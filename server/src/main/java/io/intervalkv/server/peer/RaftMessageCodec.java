@@ -95,6 +95,10 @@ final class RaftMessageCodec {
         writer.writeVarLong(vote.lastPosition().index());
         writer.writeVarLong(vote.lastPosition().term());
       }
+      case RaftMessage.HistoryNotice notice -> {
+        writeHeader(12, message, writer);
+        writer.writeVarLong(notice.committedHistoryNumber());
+      }
       case RaftMessage.EntryRequest request -> {
         writeHeader(10, message, writer);
         writer.writeVarLong(request.firstIndex());
@@ -187,6 +191,7 @@ final class RaftMessageCodec {
         yield new RaftMessage.EntryResponse(
             term, firstIndex, securedIndex, base, decodeEntries(firstIndex, reader));
       }
+      case 12 -> new RaftMessage.HistoryNotice(term, reader.readVarLong());
       default -> throw new MalformedDataException("unknown Raft message type " + type);
     };
   }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The next epoch of a cluster map, while it is being changed. */
 public final class MapDraft {
+  /** More nodes than a discarded history of the map is likely to have added. */
+  private static final int SKIPPED_NODE_ID_COUNT = 1000;
+
   private final ClusterMap base;
   private final Map<Integer, NodeInfo> nodes = new TreeMap<>();
   private final Map<Integer, ShardInfo> shards = new LinkedHashMap<>();
@@ -66,9 +69,15 @@ public final class MapDraft {
     return epoch;
   }
 
-  /** Makes the next map reach {@code minEpoch}. It must precede all other changes. */
+  /**
+   * Makes the next map reach {@code minEpoch}, which starts a history, and skips the node ids that
+   * discarded maps may have assigned. It must precede all other changes.
+   */
   public void raiseEpoch(long minEpoch) {
-    isChanged |= base.getEpoch() < minEpoch;
+    if (base.getEpoch() < minEpoch) {
+      isChanged = true;
+      lastNodeId += format.activeVersion() >= FormatRange.VERSION_7 ? SKIPPED_NODE_ID_COUNT : 0;
+    }
     epoch = Math.max(epoch, minEpoch);
   }
 
@@ -134,7 +143,7 @@ public final class MapDraft {
 
   /**
    * Repeats the addition of a discarded map's {@code node}, and the increase of its loop count,
-   * unless its id or address has been used since. Nodes must arrive in the order of their ids.
+   * unless its id or address is in use. It also reverses a removal.
    */
   void restoreNode(NodeInfo node) {
     NodeInfo member =
@@ -142,8 +151,8 @@ public final class MapDraft {
             .filter(other -> other.address().equals(node.address()))
             .findAny()
             .orElse(null);
-    if (member == null && node.nodeId() > lastNodeId) {
-      lastNodeId = node.nodeId();
+    if (member == null && !nodes.containsKey(node.nodeId())) {
+      lastNodeId = Math.max(lastNodeId, node.nodeId());
       putNode(node);
     } else if (member != null
         && member.nodeId() == node.nodeId()

@@ -89,7 +89,7 @@ public final class MembershipChanges {
     return null;
   }
 
-  /** After a discarded addition, another node may have received the same id. */
+  /** Another node may have the address, or after a confirmation in format 6 the id. */
   private static boolean hasSameHost(MapDraft draft, Request.ReportVoters report, int endpoint) {
     NodeInfo host = draft.findNode(Endpoints.getNodeId(endpoint));
     return host != null

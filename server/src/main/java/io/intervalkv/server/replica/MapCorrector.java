@@ -16,11 +16,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * Tells the metadata shard the voters of a shard whose moves a confirmation has removed from the
- * map. It runs on the shard's serving leader. See journal/history-numbers.md.
+ * Tells the metadata shard the voters of a shard that was confirmed, or whose moves a confirmation
+ * has removed from the map. It runs on the shard's serving leader. See journal/history-numbers.md.
  *
  * <ol>
  *   <li>Commit a generation above that of any discarded map, so that no leader continues its moves.
@@ -70,15 +69,14 @@ final class MapCorrector {
   boolean tryCorrectMap(int shardId, Membership membership, long nowNanos) {
     // The node itself refuses a map that has lost the moves.
     ClusterMap map = environment.getRequester().getClusterMap();
-    if (map.getEpoch() < MIN_CONFIRMED_EPOCH
+    long historyNumber = HistoryNumbers.getHistoryNumber(raft.getTerm());
+    if ((historyNumber == 0 && map.getEpoch() < MIN_CONFIRMED_EPOCH)
         || map.getFormat().activeVersion() < FormatRange.VERSION_7) {
       return false;
     }
     ShardInfo shard = map.getShard(shardId);
-    long historyNumber = HistoryNumbers.getHistoryNumber(raft.getTerm());
-    // Such a generation lets the nodes of an earlier history delete their replicas.
-    boolean isHistoryUnreported =
-        historyNumber > shard.generation() && membership.voters().containsAll(shard.replicas());
+    // Nodes that know of this history drop no replica until the generation has reached its number.
+    boolean isHistoryUnreported = historyNumber > shard.getReportedGeneration();
     if (!isHistoryUnreported && !hasUnknownMove(shard, membership)) {
       return false;
     }
@@ -110,15 +108,10 @@ final class MapCorrector {
             && !(move.isCancelled() && membership.voters().containsAll(shard.replicas())));
   }
 
-  /** Omits nodes without a replica, which stop when they see a map that lacks them. */
   private List<NodeInfo> listHosts(Membership membership) {
     ClusterMap map = environment.getClusterMap();
     Set<Integer> hostIds =
-        Stream.concat(
-                membership.voters().stream(),
-                map.listAllShards().stream().flatMap(shard -> shard.replicas().stream()))
-            .map(Endpoints::getNodeId)
-            .collect(Collectors.toSet());
+        membership.voters().stream().map(Endpoints::getNodeId).collect(Collectors.toSet());
     return map.getNodes().stream().filter(node -> hostIds.contains(node.nodeId())).toList();
   }
 

@@ -37,4 +37,7 @@ public interface ReplicaEnvironment extends LoopContext {
 
   /** Reports a committed map. A later epoch takes effect once the node has stored it. */
   void offerMap(ClusterMap map);
+
+  /** Makes the node refuse each map that drops a replica of the shard, and lacks that history. */
+  void recordHistory(int shardId, long historyNumber);
 }

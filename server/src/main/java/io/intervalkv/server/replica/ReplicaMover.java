@@ -6,7 +6,6 @@ import io.intervalkv.protocol.cluster.ReplicaMove;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.raft.FollowerStatus;
-import io.intervalkv.raft.HistoryNumbers;
 import io.intervalkv.raft.Membership;
 import io.intervalkv.raft.RaftMessage;
 import io.intervalkv.raft.RaftReplica;
@@ -145,18 +144,6 @@ final class ReplicaMover {
         && move.target() == receiverId
         && message instanceof RaftMessage.VoteRequest request
         && request.generation() < getStartGeneration(shard, move);
-  }
-
-  /**
-   * Returns whether {@code message} belongs to an earlier history than that of this replica's
-   * leader, which informs all members itself. The targets of discarded moves must not learn the
-   * term from a reply: as a majority, they would elect a leader of an even later history.
-   */
-  boolean isFromDiscardedHistory(RaftMessage message) {
-    return HistoryNumbers.getHistoryNumber(message.term())
-            < HistoryNumbers.getHistoryNumber(raft.getTerm())
-        // A member that cannot campaign never forgets the id of a silent leader.
-        && (raft.getLeaderId() == raft.getMemberId() || raft.getLeaderCommitIndex() > 0);
   }
 
   /**

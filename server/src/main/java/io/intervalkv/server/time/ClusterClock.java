@@ -302,13 +302,17 @@ public final class ClusterClock {
    * step, and otherwise the lower one. The lower bound must not disprove it.
    */
   private void adoptHoldover(TimeSample sample, Interval candidate, long nowMicros) {
-    boolean isPreferred =
-        sample.epoch() != epoch && interval.isInHoldover(nowMicros)
-            ? sample.epoch() > epoch && candidate.isInHoldover(nowMicros)
-            : interval.upper().micros() == 0
-                || candidate.computeWidthMicros(nowMicros) < interval.computeWidthMicros(nowMicros);
+    boolean isPreferred;
+    if (sample.epoch() != epoch && interval.isInHoldover(nowMicros)) {
+      isPreferred = sample.epoch() > epoch && candidate.isInHoldover(nowMicros);
+    } else {
+      isPreferred =
+          interval.upper().micros() == 0
+              || candidate.computeWidthMicros(nowMicros) < interval.computeWidthMicros(nowMicros);
+    }
     if (isPreferred
-        && candidate.upper().extendAsUpper(nowMicros) >= interval.lower().extendAsLower(nowMicros)) {
+        && candidate.upper().extendAsUpper(nowMicros)
+            >= interval.lower().extendAsLower(nowMicros)) {
       epoch = sample.epoch();
       wallOffsetMicros = sample.wallOffsetMicros();
       interval = candidate;

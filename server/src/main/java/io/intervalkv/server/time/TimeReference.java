@@ -55,7 +55,9 @@ public final class TimeReference {
   /** Limits the step that a correction of the wall clocks during an outage causes. */
   private static final long MAX_ESTIMATE_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
 
-  /** The higher bits of an epoch's id are its first cluster time, so later epochs compare higher. */
+  /**
+   * The higher bits of an epoch's id are its first cluster time, so later epochs compare higher.
+   */
   private static final int EPOCH_RANDOM_BITS = 12;
 
   /** A period without a step of the cluster time. */

@@ -52,6 +52,7 @@ class RaftMessageCodecTest {
     for (RaftMessage message :
         List.of(
             new RaftMessage.EntryRequest(5, 300),
+            new RaftMessage.HistoryNotice(5L << 50, 4L << 30),
             new RaftMessage.EntryResponse(5, 300, 290, new LogPosition(310, 3), List.of()),
             new RaftMessage.EntryResponse(5, 300, 290, new LogPosition(280, 3), List.of(entry)))) {
       Encodable frame = writer -> RaftMessageCodec.encodeMessage(message, writer);

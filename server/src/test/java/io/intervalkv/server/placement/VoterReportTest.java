@@ -12,7 +12,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A discarded map has added the nodes 4 to 6 to a cluster of three. */
 class VoterReportTest {
@@ -48,11 +47,17 @@ class VoterReportTest {
   }
 
   @Test
-  @ExpectedToFail(value = "two nodes have one id", withExceptions = AssertionError.class)
-  void adoptsAMajorityWhoseNodeIdWasUsedAgain() {
+  void adoptsAMajorityAfterTheConfirmedMapHasAddedANode() {
+    MapDraft draft = new MapDraft(cluster.map);
+    draft.raiseEpoch(1L << 40);
+    cluster.map = draft.buildMap();
     cluster.addNode("a", 1);
 
     assertThat(reportVoters(20, 4, 5, 6)).isNull();
+    assertThat(cluster.map.getNodes())
+        .map(NodeInfo::nodeId)
+        .containsExactly(1, 2, 3, 4, 5, 6, 1004);
+    assertThat(cluster.map.getLastNodeId()).isEqualTo(1004);
   }
 
   private @Nullable String reportVoters(long generation, int... nodeIds) {

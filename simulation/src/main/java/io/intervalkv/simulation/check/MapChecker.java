@@ -43,9 +43,10 @@ public final class MapChecker {
         move == null
             || move.equals(previousShard.move())
             || map.getNode(Endpoints.getNodeId(move.source())).state() == NodeState.REMOVING;
-    // After a confirmation of the metadata shard, a leader reports the voters of discarded moves.
+    // After a confirmation of the metadata shard or of its own, a leader reports its voters.
     boolean isCorrection =
-        map.getEpoch() > Integer.MAX_VALUE && shard.generation() > previousShard.generation() + 3;
+        Math.max(map.getEpoch(), shard.generation()) > Integer.MAX_VALUE
+            && shard.generation() > previousShard.generation() + 3;
     if (planned.stream().map(Endpoints::getNodeId).distinct().count()
             != previousShard.replicas().size()
         || !(isCorrection || previousShard.listMembers().containsAll(shard.replicas()))
