@@ -1,7 +1,7 @@
 # The earlier history won, or the map deleted the confirmed one
 
 **Found by** reasoning about the limits of [history numbers](../history-numbers.md#the-earlier-history-has-a-majority), and then shown in the simulator. A false confirmation discarded moves, the confirmed
-replicas acknowledged a commit, and the partition healed. That commit was lost in 7 of 8 scripted cases.
+replicas acknowledged a commit, and the partition healed. That commit was lost in 6 of 7 scripted cases.
 
 **Causes.**
 
