@@ -37,8 +37,16 @@ One run each, on a machine with 32 cores that ran the three scripts at once. The
 | Timeouts of 200 ms | Commits are prepared throughout, and 70% fail | None after the second second; 2.1% fail |
 | Retries for an unavailable shard | About 40 attempts per call | 1.02 |
 
+Two runs killed all three nodes of a group under blocking sessions behind a proxy. Neither had a violation.
+
+| Load | Commits that held keys | Failures of requests on healthy shards |
+|---|---|---|
+| The tester's, at 7,500/s on 9 nodes. 22% need the group, and the hot keys never move | 105 | 5,362 of 146,875. The errors of 4,763 name a held key; the rest were not traced |
+| `bench reservation --outage-shards` at 6,000/s on 24 nodes, for 33 s. Half need the group | 149 | 416 of about 100,000, each of which conflicts with one of those commits |
+
 ## Limits
 
+- Those commits are the ones in flight, and the blind writes of the next half second. A session could probe as soon as a leader's connection closes, but that would add a round to every failover, and was not built.
 - A commit of a program of 0.3.0 is never confirmed. During a partition between two of its groups, it aborts, although the program reaches both.
 - Before the tree reports a group without a survivor, each leader needs 750 ms from its first undecided vote.
 - Nodes of 0.3.0 neither report nor reject.

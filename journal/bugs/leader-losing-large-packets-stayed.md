@@ -11,4 +11,4 @@
 **Cost.** 10 KB a second for each pair of loops during relays.
 
 **Outbound losses.** At first the probe's reply was small, so it missed a loss in the leader's outbound direction only. The reply now has 10 KB too, and `status` lists a node whose
-probe fails on all its peers as silent. `OutboundLossTest` fails without either change.
+probe fails on all its peers as silent. `OutboundLossTest` fails without either change. On real processes with an outbound loss, 288 of 289 reads succeed, and `status` says degraded.

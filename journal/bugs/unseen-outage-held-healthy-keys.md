@@ -8,7 +8,7 @@
 | With timeouts of 200 ms, 70% failed | Each timeout ended the route's silence before its probe started | An expired prepare starts the probe |
 | Retries overloaded the healthy shards | A refused call ran its body about 40 times | It waits for the shard in the session's queue, without a request |
 
-**Tests.** `GroupOutageTest`, `LeaderlessShardTest`, `UnavailableParticipantTest.rejectsUnconfirmedPreparesUntilASuspectedParticipantReplies` and `OutageIsolationTest.detectsAnOutageFromACommitWithAShortTimeout`.
+**Tests.** `GroupOutageTest`, `LeaderlessShardTest`, `UnavailableParticipantTest.rejectsUnconfirmedPreparesUntilASuspectedParticipantReplies`, and in `OutageIsolationTest` the cases `detectsAnOutageFromACommitWithAShortTimeout` and `runsARefusedBodyAgainOnlyAfterTheOutage`.
 
 Three tests relied on the bug to hold a key. `ShardHarness` and `GatewayIsolationTest` now send confirmed prepares, and `DiagnosticsCommandTest` commits once before its pause. Their assertions are unchanged.
 

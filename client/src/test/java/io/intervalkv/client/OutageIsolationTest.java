@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,27 @@ class OutageIsolationTest extends ScriptedSessionFixture {
     getResult(database.beginTransaction().getAsync(KEY_1));
     assertThat(commitPuts(database.beginTransaction(), KEY_1, KEY_2)).isNotDone();
     assertThat(answerState(Prepare.class, 1, createVote(5)).areParticipantsConfirmed()).isFalse();
+  }
+
+  @Test
+  void runsARefusedBodyAgainOnlyAfterTheOutage() {
+    serveFirstShard();
+    assertThat(database.beginTransaction().getAsync(KEY_2)).isNotDone();
+    loop.advanceMillis(2000);
+    AtomicInteger attemptCount = new AtomicInteger();
+    var call =
+        database.runTransactionAsync(
+            transaction -> {
+              transaction.put(KEY_2, VALUE);
+              return CompletableFuture.completedFuture(attemptCount.incrementAndGet());
+            });
+    loop.advanceMillis(5000);
+    assertThat(attemptCount).hasValue(1);
+
+    answerReadsOf(1, 2);
+    loop.advanceMillis(1500);
+    answerState(Prepare.class, 2, createVote(5));
+    assertThat(getResult(call)).isEqualTo(2);
   }
 
   @Test
