@@ -158,3 +158,13 @@ A model that wrote none of these changes read their diffs and the product code t
 | `PeerFrameTest` | As strict | The new flag is false, as format 6 requires. `RaftMessageCodecTest` sets it |
 | `BackupFiles` | As strict | It reads only the names that the manifest's prefix gives. Byte counts, row counts and checksums are still compared |
 | `SimulatedEventLoop` | As strict | With the default of no preemption, the CPU time is the former one. The simulator reports no steal, so no seed reaches the rule that leaves a host for it; only `SchedulingSamplerTest` has its input |
+
+## The changes with `631fbd2c` and `b5782573`
+
+A developer who did not write them found each as strict as before, or required by the new behavior.
+
+| Check | Change |
+|---|---|
+| `ClusterClockTest.adoptsAnUpperBoundWithoutALease...` | One of three rows asserted the bug for a later epoch. All three now hold within one epoch, and five are new |
+| `MapChecker` | It also accepts a correction whose generation is a history number, because each confirmed shard now reports its voters |
+| `VoterReportTest` | The expected failure passes after the epoch has risen, as it does with each confirmation |

@@ -114,10 +114,10 @@ public interface Database extends AutoCloseable {
 
   /**
    * Like {@link #runTransaction(Function)}, but commits once per idempotency key, if {@code
-   * options} has one. For 24 hours after the commit, a repetition from any process returns the
-   * first result without running {@code body}. An exception is not a result: a repetition runs the
-   * body again. After any exception but {@link OutcomeUnknownException}, no earlier call of the
-   * request can commit.
+   * options} has one. For the nodes' {@code --idempotency-retention} after the commit, by default
+   * 24 hours, a repetition from any process returns the first result without running {@code body}.
+   * An exception is not a result: a repetition runs the body again. After any exception but {@link
+   * OutcomeUnknownException}, no earlier call of the request can commit.
    *
    * @throws UnsettledRequestException if this call wrote nothing, but an earlier one may commit
    * @throws IdempotencyMismatchException if the key was used with other request bytes
@@ -176,7 +176,8 @@ public interface Database extends AutoCloseable {
    * Pins a version that includes every commit acknowledged before this call. All shards keep it
    * readable for {@code duration}, which is at most 24 hours, or until the snapshot is closed.
    *
-   * @throws DatabaseUnavailableException if a shard did not answer; nothing stays pinned
+   * @throws DatabaseUnavailableException if a shard did not answer; its pins are then removed, or
+   *     expire after {@code duration} on shards that stay unreachable
    */
   PinnedSnapshot pinSnapshot(Duration duration);
 
