@@ -16,6 +16,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Hot keys](hot-keys.md)
 - [Intents without hints](tentative-intents.md)
 - [Waits behind contended keys at the customer's peak](contended-handover.md)
+- [Leases and recovery delays from observed progress](upload-progress.md)
 - [Answers that cannot become false](settling-requests.md)
 - [Retention by elapsed time](retention-by-elapsed-time.md)
 - [The layers of a shard](shard-layers.md)

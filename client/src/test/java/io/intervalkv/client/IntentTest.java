@@ -16,6 +16,7 @@ import io.intervalkv.protocol.message.ScannedRow;
 import io.intervalkv.transport.testing.ScriptedCluster;
 import io.intervalkv.transport.testing.ScriptedCluster.Call;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -267,6 +268,61 @@ class IntentTest extends ScriptedSessionFixture {
     assertThat(claim.getType(1, 2)).isEqualTo(IntentClaim.Type.EXCLUSIVE);
     answerState(Request.Prepare.class, 1, createVote(5));
     assertThat(getResult(result)).isTrue();
+  }
+
+  @Test
+  void claimsBlindWritesAfterManyConflictsOnASlowLinkWithALongTimeout() {
+    var result =
+        database.runTransactionAsync(
+            TransactionOptions.DEFAULT.withTimeout(Duration.ofHours(2)),
+            transaction -> {
+              transaction.put(KEY_1, VALUE);
+              transaction.delete(OTHER_KEY_1);
+              return CompletableFuture.completedFuture(true);
+            });
+    for (int conflictCount = 0; conflictCount < 2; conflictCount++) {
+      answerState(Prepare.class, 1, CONFLICT);
+      loop.advanceMillis(2);
+    }
+    Read claimingRead = answerRead(1);
+    for (int conflictCount = 2; conflictCount < 40; conflictCount++) {
+      Call prepare = takeCall(Prepare.class, 1);
+      loop.advanceClocks(Duration.ofMillis(900));
+      prepare.sendReply(new Reply.StateReply(CONFLICT));
+      do {
+        assertThat(result).isNotDone();
+        loop.advanceMillis(1);
+        // Removes the router's repetitions and probes.
+        cluster.calls.removeIf(
+            call -> !(call.getRequest() instanceof Read read) || read.claim() == null);
+      } while (cluster.getCalls(Read.class).isEmpty());
+      claimingRead = answerRead(1);
+    }
+
+    assertThat(getClaim(claimingRead).maxWaitMicros()).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  @Test
+  void renewsOnceMoreAfterALateTimer() {
+    List<Transaction> attempts = new ArrayList<>();
+    var result =
+        database.runTransactionAsync(
+            attempt -> {
+              attempts.add(attempt);
+              var update = attempt.getAsync(KEY_1).thenRun(() -> attempt.put(KEY_1, VALUE));
+              return attempts.size() < 3 ? update : new CompletableFuture<Void>();
+            });
+    for (int conflictCount = 0; conflictCount < 2; conflictCount++) {
+      answerRead(1, createRead(1, 9));
+      answerState(Prepare.class, 1, CONFLICT);
+      loop.advanceMillis(2);
+    }
+    answerRead(1, createRead(1, 9));
+
+    loop.advanceClocks(Duration.ofMillis(100));
+
+    assertRenewalCount(2);
+    assertThat(result).isNotDone();
   }
 
   @Test

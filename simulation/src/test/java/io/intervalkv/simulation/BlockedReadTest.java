@@ -272,7 +272,15 @@ class BlockedReadTest extends ScriptedClusterFixture {
   }
 
   private void holdKeys(List<Key> heldKeys) {
-    cluster.getNetwork().holdFrames(frame -> frame.request() != null && frame.hasShard(2));
+    // A large commit holds no key until all participants have answered its reservation.
+    cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                frame.request() != null
+                    && frame.hasShard(2)
+                    && !frame.isRequest(Request.Reserve.class)
+                    && !frame.isReplyTo(Request.Reserve.class));
     Transaction holder = database.beginTransaction();
     heldKeys.forEach(key -> holder.put(key, VALUE));
     holder.put(keys.getLast(), VALUE);

@@ -29,10 +29,10 @@ class SaturatedNodesTest {
         .isLessThan(counts.stream().mapToLong(Counts::commitCount).sum() / 3);
   }
 
-  /** About one seed in four fails, and each change of the protocol selects others. */
+  /** About one seed in eight fails, and each change of the protocol selects others. */
   @Test
   @ExpectedToFail(
-      value = "Blocking and inherited votes are resolved without the added recovery delay",
+      value = "Repeated elections make commits outlast the added recovery delay",
       withExceptions = AssertionError.class)
   void resolvesFewVotesOfLiveClientsThatBlockRequests() {
     for (int seed = 1; seed <= 100; seed++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
+import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.AbortReason;
 import io.intervalkv.protocol.Key;
@@ -14,6 +15,7 @@ import io.intervalkv.simulation.network.FrameRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -23,8 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Transactions whose retries all abort, without a fault. A control without the trigger precedes
- * each expected failure. All times are simulated.
+ * Transactions that must not abort in each retry. A control without the trigger precedes each group
+ * of cases. All times are simulated.
  */
 class StarvationTest extends ScriptedClusterFixture {
   private final Key hotKey = keys.getFirst();
@@ -37,17 +39,58 @@ class StarvationTest extends ScriptedClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The shard that has voted starts a recovery before the other has its prepare",
-      withExceptions = AssertionError.class)
   void commitsASlowUploadToTwoShards() {
     assertCommits(createSlowUpload(keys.getLast()));
   }
 
-  /** The value takes 1.7 s, at 2.5 MB/s. */
+  @Test
+  void commitsASlowUploadBelowTheSizeOfAReservation() {
+    assertCommits(createSlowUpload(keys.getLast(), 200 << 10));
+  }
+
+  @Test
+  void keepsTheIntentDuringASlowUpload() {
+    startLoad(20, () -> otherSession.runTransactionAsync(this::updateHotKey));
+    Body upload = createSlowUpload(hotKey.withSort(VALUE));
+
+    assertThat(
+            assertCommits(
+                transaction ->
+                    transaction
+                        .getForUpdateAsync(hotKey)
+                        .thenCompose(_ -> upload.apply(transaction))))
+        .isEmpty();
+  }
+
+  @Test
+  void releasesKeysWithinASecondAfterAnUploadStops() {
+    FrameRule upload = holdPrepares(2);
+    Transaction transaction = database.beginTransaction();
+    transaction.put(hotKey, VALUE);
+    transaction.put(keys.getLast(), new byte[4 << 20]);
+    var _ = transaction.commitAsync();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(50));
+    CompletableFuture<?> read = otherSession.beginTransaction().getAsync(hotKey);
+    for (int index = 0; index < 100; index++) {
+      upload.recordProgress();
+      cluster.getScheduler().advanceTime(Duration.ofMillis(20));
+    }
+    assertThat(read).isNotDone();
+
+    cluster.getScheduler().advanceTime(Duration.ofMillis(980));
+
+    assertThat(read).isCompleted();
+  }
+
   private Body createSlowUpload(Key valueKey) {
-    int valueBytes = 4 << 20;
-    delayPrepares(frame -> frame.bytes().length > valueBytes, Duration.ofNanos(400L * valueBytes));
+    return createSlowUpload(valueKey, 4 << 20);
+  }
+
+  /** The value takes 1.7 s, as 4 MiB do at 2.5 MB/s. A part of it arrives every 100 ms. */
+  private Body createSlowUpload(Key valueKey, int valueBytes) {
+    FrameRule upload =
+        delayPrepares(frame -> frame.bytes().length > valueBytes, Duration.ofMillis(1700));
+    repeatRequest(100, () -> CompletableFuture.runAsync(upload::recordProgress, Runnable::run));
     return transaction -> {
       transaction.put(hotKey, VALUE);
       transaction.put(valueKey, new byte[valueBytes]);
@@ -61,9 +104,6 @@ class StarvationTest extends ScriptedClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The intent expires while the leader logs the values of its owner's commit",
-      withExceptions = AssertionError.class)
   void commitsLargeValuesAfterAContendedReadForUpdate() {
     startLoad(20, () -> otherSession.runTransactionAsync(this::updateHotKey));
     assertCommits(createLargeUpdate());
@@ -87,9 +127,6 @@ class StarvationTest extends ScriptedClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The waiters of a retry's intent bound its vote below the other shard's latest read",
-      withExceptions = AssertionError.class)
   void commitsALateWriteOfAKeyWithReaders() {
     startLoad(1, () -> otherSession.beginSnapshotTransaction().getAsync(keys.getLast()));
     assertCommits(createLateWrite());
@@ -112,9 +149,6 @@ class StarvationTest extends ScriptedClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A shared intent has only the lease of its first holder",
-      withExceptions = AssertionError.class)
   void keepsAnIntentThatIsSharedWithStalledReaders() {
     assertLongReadsCommit(/* otherStepMillis= */ 400);
   }
@@ -162,12 +196,68 @@ class StarvationTest extends ScriptedClusterFixture {
     };
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Each deadlock of intents lasts half a lease, and then aborts an attempt",
+      withExceptions = AssertionError.class)
+  void commitsConcurrentClaimsOfManyKeysInRandomOrder() {
+    Random random = new Random(1);
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (int index = 0; index < 96; index++) {
+      int[] keyIndexes = random.ints(0, 60).distinct().limit(12).toArray();
+      results.add(
+          database.runTransactionAsync(
+              transaction -> {
+                CompletableFuture<Void> lastUpdate = CompletableFuture.completedFuture(null);
+                for (int keyIndex : keyIndexes) {
+                  Key key = Key.of("key" + keyIndex);
+                  lastUpdate =
+                      lastUpdate
+                          .thenCompose(_ -> transaction.getForUpdateAsync(key))
+                          .thenRun(() -> transaction.put(key, VALUE));
+                }
+                return lastUpdate;
+              }));
+    }
+
+    cluster.waitUntil("all results", () -> results.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(results).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each scan that raises the view repeats all earlier scans, one request each",
+      withExceptions = AssertionError.class)
+  void scansRecentWritesWithLinearlyManyRequests() {
+    int scanCount = 50;
+    List<Frame> scans = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            frame -> {
+              if (frame.isRequest(Request.Scan.class)) {
+                scans.add(frame);
+              }
+            });
+    Transaction transaction = database.beginTransaction();
+    for (int index = 0; index < scanCount; index++) {
+      Key partition = Key.of("partition" + index);
+      Transaction writer = otherSession.beginTransaction();
+      writer.put(partition, VALUE);
+      cluster.waitForResult(writer.commitAsync());
+      cluster.waitForResult(transaction.scanAsync(ScanQuery.of(partition)));
+    }
+
+    assertThat(scans.size()).isLessThan(5 * scanCount);
+  }
+
   private CompletableFuture<Void> updateHotKey(Transaction transaction) {
     return transaction.getForUpdateAsync(hotKey).thenRun(() -> transaction.put(hotKey, VALUE));
   }
 
-  /** The third attempt claims all keys of a transaction, so it must be the last. */
-  private void assertCommits(Body body) {
+  /** Returns the aborts. The third attempt claims all keys, so it must be the last. */
+  private List<AbortReason> assertCommits(Body body) {
     List<AbortReason> abortReasons = new ArrayList<>();
     CompletableFuture<Void> result =
         database.runTransactionAsync(
@@ -184,6 +274,7 @@ class StarvationTest extends ScriptedClusterFixture {
 
     assertThat(abortReasons).hasSizeLessThan(3);
     assertThat(result).isCompleted();
+    return abortReasons;
   }
 
   /** Repeats {@code request} with pauses of {@code pauseMillis}, and returns after 50 ms. */
@@ -207,7 +298,7 @@ class StarvationTest extends ScriptedClusterFixture {
     return result;
   }
 
-  private void delayPrepares(Predicate<Frame> selector, Duration delay) {
+  private FrameRule delayPrepares(Predicate<Frame> selector, Duration delay) {
     Predicate<Frame> isDelayed =
         frame ->
             frame.isRequest(Request.Prepare.class)
@@ -224,6 +315,7 @@ class StarvationTest extends ScriptedClusterFixture {
                     .schedule(delay.toNanos(), () -> rule.deliverFrames(frame::equals));
               }
             });
+    return rule;
   }
 
   private interface Body extends Function<Transaction, CompletionStage<Void>> {}

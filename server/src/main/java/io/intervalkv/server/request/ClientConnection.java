@@ -170,6 +170,10 @@ final class ClientConnection implements ConnectionListener {
     return isClosed ? 0 : connection.getQueuedBytes();
   }
 
+  long getProgressNanos() {
+    return connection.getProgressNanos();
+  }
+
   LargeTransfers getTransfers() {
     return dispatcher.transfers;
   }

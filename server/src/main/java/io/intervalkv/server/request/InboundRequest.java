@@ -1,10 +1,12 @@
 package io.intervalkv.server.request;
 
+import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.cluster.RequestOrigin;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.RequestFrame;
 import io.intervalkv.protocol.runtime.IntrusiveList;
+import io.intervalkv.server.statemachine.PrepareUpload;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.transport.diagnostics.Blocker;
 import io.intervalkv.transport.diagnostics.Phase;
@@ -183,6 +185,11 @@ public class InboundRequest extends IntrusiveList.Node<InboundRequest> implement
   @Override
   public void reservePrepare() {
     getConnection().getTransfers().addReservation(this);
+  }
+
+  @Override
+  public @Nullable PrepareUpload findUpload(AttemptId id) {
+    return getConnection().getTransfers().uploads.findUpload(id);
   }
 
   /** Includes the weight of the keys of a prepare. */

@@ -49,6 +49,7 @@ final class LargeTransfers {
   final TransferQueue smallReads;
 
   final ReplyBacklog replyBacklog;
+  final UploadTable uploads;
 
   /**
    * @param storageCheck returns whether the log and the state store keep up with their input
@@ -68,6 +69,7 @@ final class LargeTransfers {
     ReplyBacklog backlog = new ReplyBacklog(loop, maxBytes);
     Predicate<InboundRequest> replyCheck = request -> backlog.hasCapacity(request.getConnection());
     replyBacklog = backlog;
+    uploads = new UploadTable(loop);
     prepares =
         new TransferQueue(
             loop,
@@ -112,6 +114,8 @@ final class LargeTransfers {
     ReservationKey key = new ReservationKey(reserve.id(), request.getFrame().shardId());
     if (sizeBytes == 0) {
       discardPrepare(key.id, key.shardId);
+    } else {
+      uploads.addUpload(key.id, request);
     }
     if (sizeBytes < minLargeBytes) {
       request.sendReply(RESERVED);
@@ -169,6 +173,7 @@ final class LargeTransfers {
   }
 
   void discardRequests(long connectionId) {
+    uploads.removeUploads(connectionId);
     for (TransferQueue queue : List.of(prepares, reads, pages, smallReads)) {
       queue.refuseWaiting(request -> request.getConnectionId() == connectionId);
     }
@@ -176,6 +181,7 @@ final class LargeTransfers {
 
   /** The vote of a decided attempt would hold its keys until recovery. */
   void discardPrepare(AttemptId id, int shardId) {
+    uploads.removeUpload(id);
     if (!reservations.isEmpty()) {
       cancelReservation(new ReservationKey(id, shardId));
     }

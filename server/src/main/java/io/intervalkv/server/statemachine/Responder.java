@@ -1,5 +1,6 @@
 package io.intervalkv.server.statemachine;
 
+import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.codec.BinaryReader;
 import io.intervalkv.protocol.codec.Encodable;
 import io.intervalkv.protocol.codec.FormatRange;
@@ -42,6 +43,11 @@ public interface Responder {
   /** Answers a {@link Request.Reserve} once the loop has the capacity for its prepare. */
   default void reservePrepare() {
     sendReply(new Reply.ReadReply(List.of()));
+  }
+
+  /** Returns null unless a live connection to this loop has reserved a prepare of {@code id}. */
+  default @Nullable PrepareUpload findUpload(AttemptId id) {
+    return null;
   }
 
   /**

@@ -179,6 +179,50 @@ class ShardIntentTest {
   }
 
   @Test
+  void keepsTheOtherReadersOfASharedIntentAfterATransfer() {
+    IntentClaim holder = createPlainClaim(/* isRenewed= */ true);
+    IntentClaim reader = createPlainClaim(/* isRenewed= */ true);
+    shard.readForUpdate(holder, key);
+    shard.readForUpdate(reader, key);
+
+    shard.transferLeadership();
+    releaseIntents(holder);
+
+    Call writerRead = shard.readForUpdate(createClaim(), key);
+    shard.advanceMillis(100);
+    assertThat(writerRead.reply).isNull();
+    releaseIntents(reader);
+    shard.advanceMillis(1);
+    assertThat(writerRead.reply).isInstanceOf(Reply.ReadReply.class);
+  }
+
+  @Test
+  void bindsAReaderByThePromiseToTheExpiredHolderThatItReplacesInATransfer() {
+    IntentClaim holder = createPlainClaim(/* isRenewed= */ true);
+    IntentClaim reader = createPlainClaim(/* isRenewed= */ true);
+    shard.readForUpdate(holder, key);
+    shard.readForUpdate(reader, key);
+    shard.advanceMillis(1);
+    long holderPromise = shard.readForUpdate(holder, key).getResult().validThrough();
+    shard.advanceMillis(200);
+    shard.sendRequest(new Request.UpdateIntents(reader.ownerId(), false));
+    shard.advanceMillis(100);
+
+    shard.transferLeadership();
+
+    assertThat(prepareUpdate(reader).lower()).isGreaterThan(holderPromise);
+  }
+
+  @Test
+  void keepsTheExclusiveIntentOfARenewedClaimAfterATransfer() {
+    shard.readForUpdate(shard.createClaim(/* isRenewed= */ true, 1000), key);
+
+    shard.transferLeadership();
+
+    assertThat(shard.readForUpdate(createPlainClaim(/* isRenewed= */ true), key).reply).isNull();
+  }
+
+  @Test
   void ordersOwnerAfterItsPlainReadBesideAnotherClaim() {
     IntentClaim owner = createClaim();
     shard.readForUpdate(owner, key);

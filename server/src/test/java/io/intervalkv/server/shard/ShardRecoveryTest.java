@@ -188,11 +188,14 @@ class ShardRecoveryTest {
   }
 
   @Test
-  void keepsResolvingInheritedVotesAtOnceAfterALateDecision() {
+  void resolvesAnInheritedVoteAtOnceAfterALateDecisionOnlyIfItBlocks() {
     decideAfter(1000);
     shard.sendPrepare(shard.createHomeId(), write);
 
     shard.changeLeader();
+    shard.advanceMillis(1000);
+    assertThat(shard.eventCounts).doesNotContainKey("resolutions");
+    shard.readLatest(key);
     shard.advanceMillis(20);
 
     assertThat(shard.eventCounts).containsEntry("resolutions", 1);

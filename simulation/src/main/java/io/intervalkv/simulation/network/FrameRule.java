@@ -29,6 +29,11 @@ public final class FrameRule {
     selectedFrames.forEach(held -> held.sender.enqueueFrame(held.frame));
   }
 
+  /** Reports that a part of each held frame has arrived, as it does on a slow link. */
+  public void recordProgress() {
+    heldFrames.forEach(held -> held.sender.recordProgress());
+  }
+
   /** Lets later frames pass. The held frames are lost unless they are delivered. */
   public void remove() {
     isRemoved = true;

@@ -56,6 +56,7 @@ final class SimulatedConnection implements Connection {
   private int formatVersion = FormatRange.NO_VERSION;
   private int pendingRequestCount;
   private long inFlightBytes;
+  private long progressNanos;
   private boolean isClosed;
 
   SimulatedConnection(
@@ -104,6 +105,17 @@ final class SimulatedConnection implements Connection {
   @Override
   public long getQueuedBytes() {
     return Math.max(0, inFlightBytes - SOCKET_BUFFER_BYTES);
+  }
+
+  @Override
+  public long getProgressNanos() {
+    return progressNanos;
+  }
+
+  /** Records on both sides that a part of a frame has arrived. */
+  void recordProgress() {
+    progressNanos = loop.getMonotonicNanos();
+    getPeer().progressNanos = getPeer().loop.getMonotonicNanos();
   }
 
   @Override

@@ -68,11 +68,19 @@ public final class IntentSet {
   /** Until then, the last claim may be waiting in a queue. */
   private long claimDeadlineNanos;
 
+  /** Until then, the commit may be waiting for its reservation. */
+  private long reservationDeadlineNanos = Long.MIN_VALUE;
+
   /** Null without a read, and if the transaction's kind has had no recent conflict. */
   private WritePredictor.@Nullable WriteHistory writeHistory;
 
   /** The sum of {@code claimCount} and {@link AccessSet#countSteps} at the last renewal. */
   private int renewedStepCount;
+
+  private long renewalDueNanos;
+
+  /** Whether a late timer has sent the last renewal. The next one may then be late too. */
+  private boolean isExtraRenewalDue;
 
   /**
    * @param expiryNanos the time from which the attempt cannot commit
@@ -290,8 +298,8 @@ public final class IntentSet {
         context.isProtected(),
         readMode,
         isLongWait,
-        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(waitNanos)),
-        Math.toIntExact(TimeUnit.NANOSECONDS.toMicros(queueDelayNanos)),
+        convertToMicros(waitNanos),
+        convertToMicros(queueDelayNanos),
         plainKeyCount,
         computeLeaseMicros());
   }
@@ -316,8 +324,11 @@ public final class IntentSet {
 
   /** A leader sees the mean latency of all clients, which says nothing about a slow one. */
   private int computeLeaseMicros() {
-    long leaseNanos = SHORT_WAIT_REQUEST_COUNT * session.getRouter().getMeanLatencyNanos();
-    return (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMicros(leaseNanos));
+    return convertToMicros(SHORT_WAIT_REQUEST_COUNT * session.getRouter().getMeanLatencyNanos());
+  }
+
+  private static int convertToMicros(long nanos) {
+    return (int) Math.min(Integer.MAX_VALUE, TimeUnit.NANOSECONDS.toMicros(nanos));
   }
 
   private void addShard(int shardId) {
@@ -345,6 +356,11 @@ public final class IntentSet {
     releaseIntents();
   }
 
+  /** Renews the intents of a protected attempt until its prepares, or {@code deadlineNanos}. */
+  public void startReservationWait(long deadlineNanos) {
+    reservationDeadlineNanos = deadlineNanos;
+  }
+
   /** Releases the intents that no vote of the ascending {@code participants} will release. */
   public void releaseNonParticipants(int[] participants) {
     cancelRenewal();
@@ -364,6 +380,7 @@ public final class IntentSet {
   }
 
   private void scheduleRenewal() {
+    renewalDueNanos = session.getNowNanos() + IntentClaim.RENEWAL_INTERVAL_NANOS;
     renewalTimer = session.schedule(IntentClaim.RENEWAL_INTERVAL_NANOS, this::renewAfterProgress);
   }
 
@@ -382,10 +399,17 @@ public final class IntentSet {
         lastReadCall != null
             && !lastReadCall.result.isDone()
             && session.getNowNanos() < claimDeadlineNanos;
-    if (stepCount != renewedStepCount || isQueued) {
+    boolean hasProgress =
+        stepCount != renewedStepCount
+            || isQueued
+            || session.getNowNanos() < reservationDeadlineNanos;
+    if (hasProgress || isExtraRenewalDue) {
       renewedStepCount = stepCount;
       sendUpdates(/* isRelease= */ false);
     }
+    isExtraRenewalDue =
+        hasProgress
+            && session.getNowNanos() - renewalDueNanos > IntentClaim.RENEWAL_INTERVAL_NANOS / 5;
     scheduleRenewal();
   }
 

@@ -88,11 +88,16 @@ public final class AttemptCommit {
     } else if (admission.isCommitTooLate(accesses, deadlineNanos)) {
       refuseCommit(Admission.createLateRefusal());
     } else if (admission.tryAdmitCommit(accesses)) {
-      CommitReservation.runAfterReservation(attempt, deadlineNanos, this::claimBlindWrites);
+      // A reservation extends only the intents that exist when it arrives.
+      BlindWriteClaims.claimKeys(attempt, deadlineNanos, this::reserveCapacity);
     } else {
       attempt.context.trace.startStage(Stage.ADMISSION);
       admission.deferAttempt(deadlineNanos, this::admitCommit, this::refuseCommit);
     }
+  }
+
+  private void reserveCapacity() {
+    CommitReservation.runAfterReservation(attempt, deadlineNanos, this::checkAdds);
   }
 
   private void refuseCommit(RuntimeException refusal) {

@@ -23,8 +23,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Reserves the capacity for the large prepares of one attempt before it sends any value. Otherwise
- * the nodes would divide their capacity among all offered attempts, and none would complete.
- * Confined to the session's loop.
+ * the nodes would divide their capacity among all offered attempts, and none would complete. Each
+ * participant gets a request, which also announces the upload: while that progresses, the attempt
+ * keeps its intents, and recovery does not abort it. Confined to the session's loop.
  */
 final class CommitReservation {
   private static final FlowControlSettings SETTINGS = FlowControlSettings.DEFAULT;
@@ -76,6 +77,7 @@ final class CommitReservation {
       commit.run();
     } else {
       var reservation = new CommitReservation(attempt, bytesByShardId, deadlineNanos, commit);
+      attempt.intents.startReservationWait(reservation.refusalNanos);
       bytesByShardId.forEach(
           (shardId, sizeBytes) ->
               reservation.sendRequest(shardId, sizeBytes, SETTINGS.minBackoffNanos()));
@@ -114,11 +116,15 @@ final class CommitReservation {
     if (bytesByShardId.keySet().stream().anyMatch(router::isShardUnavailable)) {
       return Map.of(); // The commit aborts without a request.
     }
-    bytesByShardId.values().removeIf(bytes -> bytes < MIN_PREPARE_BYTES);
+    // The previous attempt may have failed because of its upload.
     boolean isNeeded =
         attemptBytes >= MIN_ATTEMPT_BYTES
-            || bytesByShardId.keySet().stream()
-                .anyMatch(shardId -> router.getLeaderLoad(shardId).hasLargeBacklog());
+            || attempt.attemptNumber > 1
+            || bytesByShardId.entrySet().stream()
+                .anyMatch(
+                    shard ->
+                        shard.getValue() >= MIN_PREPARE_BYTES
+                            && router.getLeaderLoad(shard.getKey()).hasLargeBacklog());
     return isNeeded ? bytesByShardId : Map.of();
   }
 

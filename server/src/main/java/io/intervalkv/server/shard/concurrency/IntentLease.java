@@ -3,6 +3,8 @@ package io.intervalkv.server.shard.concurrency;
 import io.intervalkv.protocol.InvariantViolationError;
 import io.intervalkv.protocol.TransactionTag;
 import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.statemachine.PrepareUpload;
+import org.jspecify.annotations.Nullable;
 
 /** The identity, the priority and the expiry that all intents of one attempt on one shard share. */
 public class IntentLease {
@@ -14,7 +16,13 @@ public class IntentLease {
   /** After this monotonic time, others may take over, unless a read is in progress. */
   private long expiryNanos;
 
-  /** The reads that have their intents, but wait for a barrier or for an earlier writer. */
+  /** Its progress extends the lease, because the owner's messages wait behind it. */
+  private @Nullable PrepareUpload upload;
+
+  /**
+   * The reads that have their intents, but wait for a barrier or for an earlier writer. A large
+   * prepare counts as one until its vote.
+   */
   private int activeReadCount;
 
   /** Whether all its claims were tentative, so that the owner may write none of their keys. */
@@ -50,6 +58,11 @@ public class IntentLease {
     expiryNanos = nowNanos + durationNanos;
   }
 
+  /** Lets the lease last for its duration after the last progress of {@code newUpload}. */
+  public void setUpload(PrepareUpload newUpload) {
+    upload = newUpload;
+  }
+
   public boolean isTentative() {
     return isTentative;
   }
@@ -75,15 +88,21 @@ public class IntentLease {
   public void abandonRead(long nowNanos) {
     finishRead(nowNanos);
     expiryNanos = nowNanos;
+    upload = null;
   }
 
   public boolean isExpired(long nowNanos) {
-    return activeReadCount == 0 && nowNanos >= expiryNanos;
+    return activeReadCount == 0 && nowNanos >= computeExpiryNanos(nowNanos);
   }
 
   /** Returns the earliest monotonic time at which the lease can expire. */
   public long computeExpiryNanos(long nowNanos) {
-    return activeReadCount > 0 ? nowNanos + durationNanos : expiryNanos;
+    if (activeReadCount > 0) {
+      return nowNanos + durationNanos;
+    }
+    return upload == null
+        ? expiryNanos
+        : Math.max(expiryNanos, upload.getProgressNanos() + durationNanos);
   }
 
   /** Returns whether a validation has to respect this owner's intents. */

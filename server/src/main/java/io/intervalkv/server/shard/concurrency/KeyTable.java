@@ -100,6 +100,14 @@ public final class KeyTable {
         .orElse(0);
   }
 
+  /** Returns a version that covers all promises for the pinned {@code claimedKeys}. */
+  public long computeReadVersion(List<Key> claimedKeys) {
+    return claimedKeys.stream()
+        .mapToLong(key -> Objects.requireNonNull(states.findState(key)).getReadVersion())
+        .max()
+        .orElse(0);
+  }
+
   /**
    * Takes over the previous leader's {@link #computeForeignReadVersion}, for the keys whose intents
    * {@code ownerId} has acquired again. Must precede the first read or decision of this term.

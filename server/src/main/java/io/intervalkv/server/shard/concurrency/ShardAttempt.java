@@ -33,9 +33,11 @@ public final class ShardAttempt extends KeyHolder {
 
   private Status status = Status.VALIDATING;
   private long connectionId;
+  private boolean isAnnounced;
   private boolean isResolving;
   private boolean isCollectionScheduled;
   private long nextPartialRoundNanos = Long.MIN_VALUE;
+  private long nextRoundNanos = Long.MIN_VALUE;
   private @Nullable Accept accept;
   private KeyState[] heldStates = NO_STATES;
 
@@ -212,6 +214,25 @@ public final class ShardAttempt extends KeyHolder {
 
   public void setConnectionId(long newConnectionId) {
     connectionId = newConnectionId;
+  }
+
+  /** Returns whether a reservation has preceded the prepare request. */
+  public boolean isAnnounced() {
+    return isAnnounced;
+  }
+
+  public void setAnnounced(boolean newIsAnnounced) {
+    isAnnounced = newIsAnnounced;
+  }
+
+  /** Returns from when a sweep may start another round of recovery. */
+  public long getNextRoundNanos() {
+    return nextRoundNanos;
+  }
+
+  /** Has no effect if the next round is later already. */
+  public void postponeNextRound(long nanos) {
+    nextRoundNanos = Math.max(nextRoundNanos, nanos);
   }
 
   /** Returns from when a round of recovery may start although it must skip a participant. */

@@ -29,6 +29,15 @@ public final class Validator {
   /** Leaves 1,000 versions for the writers that follow, each of which adds 1. */
   private static final long MAX_MARGIN_MICROS = Limits.MAX_VERSION_LEAD_MICROS - 1000;
 
+  /** From this attempt on, a client claims all its keys if it has lost them in conflicts. */
+  private static final int FIRST_PROTECTED_ATTEMPT_NUMBER = 3;
+
+  /** Selects among the attempts that share the intent of a key. */
+  public interface LeaseFinder {
+    /** Returns the lease that binds the attempt with {@code ownerId}, or null without an intent. */
+    @Nullable IntentLease findLease(KeyState state, long ownerId);
+  }
+
   private final EventLoop eventLoop;
   private final ShardContext loopContext;
   private final Predicate<int[]> waitCheck;
@@ -38,6 +47,7 @@ public final class Validator {
   private final KeyTable keys;
   private final RangeTable ranges;
   private final EffectiveRoundTrip roundTrip;
+  private final LeaseFinder leaseFinder;
 
   public Validator(
       ShardContext loopContext,
@@ -47,7 +57,8 @@ public final class Validator {
       VersionBounds bounds,
       KeyTable keys,
       RangeTable ranges,
-      EffectiveRoundTrip roundTrip) {
+      EffectiveRoundTrip roundTrip,
+      LeaseFinder leaseFinder) {
     this.loopContext = loopContext;
     this.waitCheck = waitCheck;
     this.store = store;
@@ -56,6 +67,7 @@ public final class Validator {
     this.keys = keys;
     this.ranges = ranges;
     this.roundTrip = roundTrip;
+    this.leaseFinder = leaseFinder;
     this.eventLoop = loopContext.getEventLoop();
   }
 
@@ -207,6 +219,12 @@ public final class Validator {
     private final boolean hasCheapRetry;
 
     /**
+     * Whether the vote may have an upper bound for the benefit of a later writer. That bound aborts
+     * an attempt with a late participant, and its own intents create such writers in each retry.
+     */
+    private final boolean mayYieldToWriter;
+
+    /**
      * After the timeout, a read goes below the undecided writers, and anything else is rejected.
      */
     private final boolean isTimedOut;
@@ -227,6 +245,8 @@ public final class Validator {
       this.startMicros = validation.getRequest().startMicros();
       this.hasCheapRetry =
           validation.getRequest().attemptNumber() == 1 && intentOwnerId != IntentClaim.NO_OWNER;
+      this.mayYieldToWriter =
+          validation.getRequest().attemptNumber() < FIRST_PROTECTED_ATTEMPT_NUMBER;
       this.isTimedOut = isTimedOut;
     }
 
@@ -262,7 +282,7 @@ public final class Validator {
 
     public Vote createVote() {
       long nowMicros = loopContext.getClusterMicros();
-      if (!readsClaimedKey) {
+      if (!readsClaimedKey || !mayYieldToWriter) {
         return new Vote(lower, upper, nowMicros);
       }
       // With an upper bound, the owner of the intent need not wait for this vote's decision. The
@@ -316,7 +336,7 @@ public final class Validator {
         recordRejection(AbortReason.WRITE_CONFLICT, state.getKey());
       }
       waitIfContended(state, mode, holder);
-      IntentLease lease = state.getIntentLease();
+      IntentLease lease = leaseFinder.findLease(state, intentOwnerId);
       if (lease != null && lease.precedes(intentOwnerId, startMicros, eventLoop)) {
         if (access.isRead()) {
           // The owner is about to overwrite what this transaction has read.

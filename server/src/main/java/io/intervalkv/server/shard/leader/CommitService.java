@@ -15,7 +15,10 @@ import io.intervalkv.server.shard.concurrency.KeyHolder;
 import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.PrepareUpload;
 import io.intervalkv.server.statemachine.Responder;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the requests that name an attempt: prepares, decisions, and the queries of resolvers and
@@ -26,12 +29,16 @@ final class CommitService {
   private static final Aborted ABORTED_BY_RECOVERY =
       new Aborted(AbortReason.ABORTED_BY_RECOVERY, null);
 
+  /** Covers retransmissions, and still frees the keys of a dead client within a second. */
+  private static final long UPLOAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
   private final LoopContext loopContext;
   private final VersionBounds bounds;
   private final AttemptTable attempts;
   private final PrepareService prepares;
   private final DecisionRecorder decisions;
   private final RecoveryService recovery;
+  private final IntentTable intents;
 
   CommitService(
       LoopContext loopContext,
@@ -39,13 +46,23 @@ final class CommitService {
       AttemptTable attempts,
       PrepareService prepares,
       DecisionRecorder decisions,
-      RecoveryService recovery) {
+      RecoveryService recovery,
+      IntentTable intents) {
     this.loopContext = loopContext;
     this.bounds = bounds;
     this.attempts = attempts;
     this.prepares = prepares;
     this.decisions = decisions;
     this.recovery = recovery;
+    this.intents = intents;
+  }
+
+  void handleReserve(Request.Reserve request, Responder responder) {
+    responder.reservePrepare();
+    PrepareUpload upload = responder.findUpload(request.id());
+    if (upload != null) {
+      intents.watchUpload(request, upload);
+    }
   }
 
   void handlePrepare(Request.Prepare request, Responder responder) {
@@ -53,7 +70,7 @@ final class CommitService {
   }
 
   void handleResolve(AttemptId id, Responder responder) {
-    attempts.findAttempt(id, new ResolveHandler(id, responder));
+    attempts.findAttempt(id, new DeferringResolveHandler(id, responder));
   }
 
   void handleVoteQuery(AttemptId id, Responder responder) {
@@ -112,7 +129,11 @@ final class CommitService {
       ShardAttempt attempt =
           attempts.addAttempt(request.id(), request.startMicros(), request.tag());
       attempt.setConnectionId(responder.getConnectionId());
+      attempt.setAnnounced(responder.findUpload(request.id()) != null);
       prepares.startValidation(attempt, request, responder);
+      if (attempt.isAnnounced() && attempt.isValidating()) {
+        intents.suspendExpiry(request.intentOwnerId());
+      }
     }
 
     @Override
@@ -148,7 +169,7 @@ final class CommitService {
   /** Reports the vote or decision. Without either it logs a rejection, so no later vote exists. */
   private class ResolveHandler implements AttemptTable.LookupHandler {
     final Responder responder;
-    private final AttemptId id;
+    final AttemptId id;
 
     ResolveHandler(AttemptId id, Responder responder) {
       this.id = id;
@@ -175,6 +196,44 @@ final class CommitService {
     @Override
     public void handleForgotten() {
       responder.sendReply(FORGOTTEN);
+    }
+  }
+
+  /** Logs no rejection while the prepare of a live client is arriving or being logged. */
+  private final class DeferringResolveHandler extends ResolveHandler {
+    DeferringResolveHandler(AttemptId id, Responder responder) {
+      super(id, responder);
+    }
+
+    @Override
+    public void handleFound(ShardAttempt attempt) {
+      if (attempt.isValidating() && findForeignUpload() != null) {
+        loopContext.countEvent("deferred_rejections");
+        prepares.sendStateAfterValidation(attempt, responder);
+      } else {
+        super.handleFound(attempt);
+      }
+    }
+
+    @Override
+    public void handleMissing() {
+      PrepareUpload upload = findForeignUpload();
+      if (upload != null
+          && loopContext.getEventLoop().getMonotonicNanos() - upload.getProgressNanos()
+              < UPLOAD_TIMEOUT_NANOS) {
+        loopContext.countEvent("deferred_rejections");
+        responder.sendReply(FORGOTTEN);
+      } else {
+        super.handleMissing();
+      }
+    }
+
+    /** The client itself asks only after its prepare was refused. */
+    private @Nullable PrepareUpload findForeignUpload() {
+      PrepareUpload upload = responder.findUpload(id);
+      return upload == null || upload.getConnectionId() == responder.getConnectionId()
+          ? null
+          : upload;
     }
   }
 

@@ -18,6 +18,7 @@ import io.intervalkv.server.shard.concurrency.KeyTable;
 import io.intervalkv.server.shard.concurrency.RangeTable;
 import io.intervalkv.server.shard.leader.IntentQueue.Acquisition;
 import io.intervalkv.server.statemachine.LoopContext;
+import io.intervalkv.server.statemachine.PrepareUpload;
 import io.intervalkv.server.statemachine.Responder;
 import io.intervalkv.server.time.TimeReading;
 import io.intervalkv.transport.diagnostics.Blocker;
@@ -100,7 +101,7 @@ final class IntentTable {
   /** Has no empty queue. Each waiter pins the state of its key. */
   private final Map<Key, IntentQueue> queues = new HashMap<>();
 
-  private final SharedIntents sharedIntents = new SharedIntents();
+  private final SharedIntents sharedIntents;
   private boolean isSweepScheduled;
 
   IntentTable(
@@ -110,7 +111,8 @@ final class IntentTable {
       RangeTable ranges,
       EffectiveRoundTrip roundTrip,
       ContentionTracker contention,
-      ReadService reads) {
+      ReadService reads,
+      SharedIntents sharedIntents) {
     this.loopContext = loopContext;
     this.budget = loopContext.getIntentBudget();
     this.term = term;
@@ -119,6 +121,7 @@ final class IntentTable {
     this.roundTrip = roundTrip;
     this.contention = contention;
     this.reads = reads;
+    this.sharedIntents = sharedIntents;
   }
 
   /** Acquires the claimed intents of {@code request}, then serves it. */
@@ -159,6 +162,26 @@ final class IntentTable {
       releaseOwner(owner);
     } else {
       owner.extendLease(term.getMonotonicNanos());
+    }
+  }
+
+  /** Keeps the intents of the attempt that has sent {@code reserve} while its upload progresses. */
+  void watchUpload(Request.Reserve reserve, PrepareUpload upload) {
+    for (IntentOwner owner :
+        owners.listValues(
+            candidate ->
+                candidate.getStartMicros() == reserve.startMicros()
+                    && candidate.connectionId == upload.getConnectionId())) {
+      owner.setDurationNanos(MAX_LEASE_NANOS);
+      owner.setUpload(upload);
+    }
+  }
+
+  /** Keeps the intents of a validating attempt until its vote or rejection releases them. */
+  void suspendExpiry(long ownerId) {
+    IntentOwner owner = owners.findOwner(ownerId);
+    if (owner != null) {
+      owner.startRead();
     }
   }
 
@@ -256,8 +279,7 @@ final class IntentTable {
       KeyState state = keys.pinState(key);
       IntentLease holder = state.getIntentLease();
       IntentQueue queue = findQueue(state);
-      if (owner.equals(holder)
-          || (queue == null && (holder == null || holder.isExpired(term.getMonotonicNanos())))) {
+      if (owner.equals(holder) || (queue == null && isIntentFree(state, owner))) {
         if (owner.equals(holder) || !budget.isExhausted()) {
           grantIntent(owner, state, type);
         } else {
@@ -273,6 +295,8 @@ final class IntentTable {
         loopContext.countEvent("shared_intents");
         if (!budget.isExhausted()) {
           countIntent(owner, 0);
+          owner.markDefinite();
+          owner.extendLease(term.getMonotonicNanos());
           sharedIntents.addReader(key, owner);
         }
       } else if (type != IntentClaim.Type.TENTATIVE
@@ -282,6 +306,11 @@ final class IntentTable {
       }
     }
     return ALL_ACQUIRED;
+  }
+
+  private boolean isIntentFree(KeyState state, IntentOwner claimant) {
+    IntentLease lease = sharedIntents.findEffectiveLease(state, claimant.getOwnerId());
+    return lease == null || lease.isExpired(term.getMonotonicNanos());
   }
 
   private @Nullable IntentQueue findQueue(KeyState state) {
@@ -467,7 +496,10 @@ final class IntentTable {
 
   /** Returns when the first waiter may take the intent, unless the holder extends its lease. */
   private long computeDueNanos(KeyState state, IntentQueue queue, long nowNanos) {
-    IntentLease holder = state.getIntentLease();
+    Acquisition first = queue.findFirstLiveWaiter();
+    IntentLease holder =
+        sharedIntents.findEffectiveLease(
+            state, first == null ? IntentClaim.NO_OWNER : first.owner.getOwnerId());
     if (holder == null) {
       return nowNanos;
     }

@@ -13,7 +13,9 @@ import io.intervalkv.server.shard.concurrency.VersionBounds;
 import io.intervalkv.server.statemachine.LeaderState;
 import io.intervalkv.server.statemachine.ReadVersions;
 import io.intervalkv.server.statemachine.Responder;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Copies the {@link LeaderState} out of a stopped leader, and into one that has yet to serve. */
@@ -44,6 +46,7 @@ final class LeaderStateTransfer {
   private final EffectiveRoundTrip roundTrip;
   private final RecoveryService recovery;
   private final IntentTable intents;
+  private final SharedIntents sharedIntents;
 
   LeaderStateTransfer(
       VersionBounds bounds,
@@ -51,13 +54,15 @@ final class LeaderStateTransfer {
       RangeTable ranges,
       EffectiveRoundTrip roundTrip,
       RecoveryService recovery,
-      IntentTable intents) {
+      IntentTable intents,
+      SharedIntents sharedIntents) {
     this.bounds = bounds;
     this.keys = keys;
     this.ranges = ranges;
     this.roundTrip = roundTrip;
     this.recovery = recovery;
     this.intents = intents;
+    this.sharedIntents = sharedIntents;
   }
 
   LeaderState exportState() {
@@ -66,27 +71,58 @@ final class LeaderStateTransfer {
             keys.copyReadVersions(), ranges.copyReadVersions(), bounds.getShardReadVersion()),
         roundTrip.getMeanUndecidedNanos(),
         recovery.listVoteTimeouts(),
-        limitSize(intents.listLiveOwners().stream().map(this::exportOwner)),
+        limitSize(exportIntents()),
         limitSize(
             intents.getQueues().entrySet().stream()
                 .map(entry -> exportQueue(entry.getKey(), entry.getValue()))));
   }
 
+  /** The other readers of shared intents follow all holders, whom they join on the successor. */
+  private Stream<LeaderState.Intents> exportIntents() {
+    List<IntentOwner> owners = intents.listLiveOwners();
+    Map<IntentOwner, List<Key>> keysByReader = sharedIntents.groupKeysByReader();
+    return Stream.concat(
+        owners.stream().map(this::exportOwner),
+        owners.stream()
+            .filter(keysByReader::containsKey)
+            .map(reader -> exportReader(reader, keysByReader.getOrDefault(reader, List.of()))));
+  }
+
   private LeaderState.Intents exportOwner(IntentOwner owner) {
-    List<Key> claimedKeys = owner.listClaimedKeys();
+    List<Key> claimedKeys =
+        owner.listClaimedKeys().stream()
+            .sorted(Comparator.comparing(sharedIntents::isShared))
+            .toList();
+    int plainKeyCount =
+        owner.isTentative()
+            ? claimedKeys.size()
+            : (int) claimedKeys.stream().filter(sharedIntents::isShared).count();
     return new LeaderState.Intents(
-        new IntentClaim(
-            owner.getOwnerId(),
-            owner.getStartMicros(),
-            owner.isRenewed,
-            IntentClaim.ReadMode.NEVER,
-            false,
-            0,
-            0,
-            owner.isTentative() || owner.isRenewed ? claimedKeys.size() : 0),
+        createClaim(owner, plainKeyCount),
         claimedKeys,
         owner.ranges,
         keys.computeForeignReadVersion(claimedKeys));
+  }
+
+  /** If the holder has expired, {@code reader} replaces it, and so all promises must bind it. */
+  private LeaderState.Intents exportReader(IntentOwner reader, List<Key> sharedKeys) {
+    return new LeaderState.Intents(
+        createClaim(reader, sharedKeys.size()),
+        sharedKeys,
+        List.of(),
+        keys.computeReadVersion(sharedKeys));
+  }
+
+  private static IntentClaim createClaim(IntentOwner owner, int plainKeyCount) {
+    return new IntentClaim(
+        owner.getOwnerId(),
+        owner.getStartMicros(),
+        owner.isRenewed,
+        IntentClaim.ReadMode.NEVER,
+        false,
+        0,
+        0,
+        plainKeyCount);
   }
 
   private static LeaderState.Queue exportQueue(Key key, IntentQueue queue) {

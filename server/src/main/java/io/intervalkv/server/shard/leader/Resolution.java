@@ -9,6 +9,7 @@ import io.intervalkv.protocol.runtime.ScopedEventLoop;
 import io.intervalkv.server.shard.concurrency.ShardAttempt;
 import io.intervalkv.server.shard.replicated.ShardCommand.Accept;
 import io.intervalkv.transport.routing.ShardRequester;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * the decision function, and distributes the result. It never aborts on a timeout.
  */
 final class Resolution {
+  /** The pause after a participant has answered without a vote, as it does during an upload. */
+  private static final long UNVOTED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final ShardRequester requester;
   private final ParticipantRequester participantRequester;
   private final ScopedEventLoop term;
@@ -66,6 +70,25 @@ final class Resolution {
             });
   }
 
+  /** Replaces the round by one request, which adopts the decision of the home shard's resolver. */
+  void queryHomeShard(int homeShardId) {
+    if (!participantRequester.hasRequestSlot(homeShardId, /* isPartialRound= */ true)) {
+      endCallback.run();
+      return;
+    }
+    participantRequester.sendRequest(
+        homeShardId,
+        new Request.Resolve(accept.id()),
+        reply -> {
+          if (reply instanceof Reply.StateReply(Decision decision)
+              && !term.isClosed()
+              && attempt.isVoted()) {
+            decisions.logDecision(attempt, decision, DecisionRecorder.Source.RESOLVER);
+          }
+          endCallback.run();
+        });
+  }
+
   /** A request makes a participant without a vote reject, so deferred ones are asked last. */
   private void collectStates(boolean areDeferred) {
     pendingCount++;
@@ -98,6 +121,9 @@ final class Resolution {
     if (term.isClosed()) {
       // A decision would resume waiting reads, whose store may be receiving a snapshot by now.
       return;
+    }
+    if (state instanceof ParticipantState.Forgotten) {
+      attempt.postponeNextRound(term.getMonotonicNanos() + UNVOTED_PAUSE_NANOS);
     }
     Decision decision =
         state == null || hasDecision ? null : decisionFunction.addState(participantIndex, state);

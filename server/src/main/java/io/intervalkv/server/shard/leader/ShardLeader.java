@@ -102,6 +102,7 @@ final class ShardLeader implements LeaderService {
     RangeTable ranges = new RangeTable(eventLoop, attempts, log.getInheritedBatch(), maxVersion);
     EffectiveRoundTrip roundTrip = new EffectiveRoundTrip(context);
     ParticipantRequester participantRequester = new ParticipantRequester(context, shardId);
+    SharedIntents sharedIntents = new SharedIntents(eventLoop);
     Validator validator =
         new Validator(
             context,
@@ -111,7 +112,8 @@ final class ShardLeader implements LeaderService {
             bounds,
             keys,
             ranges,
-            roundTrip);
+            roundTrip,
+            sharedIntents::findEffectiveLease);
     ledger = new VoteLedger(context, log, bounds, keys, ranges, attempts);
 
     retentionClock = new RetentionClockDriver(context, term, settings, stateMachine, attempts, log);
@@ -128,7 +130,8 @@ final class ShardLeader implements LeaderService {
         new ReadCoordinator(context, shardId, stateMachine, bounds, restoreLock, recovery);
     reads = new ReadService(coordinator, term, store, log, bounds, keys, ranges, attempts);
     versionQuery = new SharedVersionQuery(context, term);
-    intents = new IntentTable(context, term, keys, ranges, roundTrip, contention, reads);
+    intents =
+        new IntentTable(context, term, keys, ranges, roundTrip, contention, reads, sharedIntents);
     PrepareService prepares =
         new PrepareService(
             context,
@@ -145,7 +148,7 @@ final class ShardLeader implements LeaderService {
             decisions,
             recovery,
             participantRequester);
-    commits = new CommitService(context, bounds, attempts, prepares, decisions, recovery);
+    commits = new CommitService(context, bounds, attempts, prepares, decisions, recovery, intents);
     checker = new RequestChecker(context, shard, log, bounds, pins);
     retention =
         new RetentionService(
@@ -166,7 +169,8 @@ final class ShardLeader implements LeaderService {
             bounds,
             retention,
             retentionClock);
-    stateTransfer = new LeaderStateTransfer(bounds, keys, ranges, roundTrip, recovery, intents);
+    stateTransfer =
+        new LeaderStateTransfer(bounds, keys, ranges, roundTrip, recovery, intents, sharedIntents);
     tables = new Prefetcher.Tables(keys, attempts, intents);
   }
 
@@ -181,7 +185,8 @@ final class ShardLeader implements LeaderService {
     if (term.isClosed()) {
       return;
     }
-    recovery.watchInheritedVotes(inheritedState == null ? List.of() : inheritedState.votes());
+    recovery.watchInheritedVotes(
+        inheritedState == null ? List.of() : inheritedState.votes(), stateMachine.getDecisionLag());
     if (inheritedState != null) {
       stateTransfer.importIntents(inheritedState);
     }
@@ -260,7 +265,7 @@ final class ShardLeader implements LeaderService {
           commits.handleOutcomeQuery(query.id(), responder);
         }
       }
-      case Request.Reserve _ -> responder.reservePrepare();
+      case Request.Reserve reserve -> commits.handleReserve(reserve, responder);
       case Request.ListUndecided list ->
           responder.sendReply(diagnostics.listUndecidedVotes(list.minAgeMillis()));
       case Request.ReportLowDiskSpace report -> retention.handleLowDiskSpace(report, responder);

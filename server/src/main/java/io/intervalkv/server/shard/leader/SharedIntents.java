@@ -1,8 +1,13 @@
 package io.intervalkv.server.shard.leader;
 
 import io.intervalkv.protocol.Key;
-import java.util.HashMap;
+import io.intervalkv.protocol.runtime.EventLoop;
+import io.intervalkv.server.shard.concurrency.IntentLease;
+import io.intervalkv.server.shard.concurrency.KeyState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * intent passes from one of these to the next, and to its queue only after the last.
  */
 final class SharedIntents {
-  private final Map<Key, SequencedSet<IntentOwner>> readersByKey = new HashMap<>();
+  private final Map<Key, SequencedSet<IntentOwner>> readersByKey = new LinkedHashMap<>();
+  private final EventLoop loop;
+
+  SharedIntents(EventLoop loop) {
+    this.loop = loop;
+  }
 
   boolean isShared(Key key) {
     return !readersByKey.isEmpty() && readersByKey.containsKey(key);
@@ -33,6 +43,40 @@ final class SharedIntents {
     if (readers != null) {
       readers.add(reader);
     }
+  }
+
+  /**
+   * Returns the lease that the attempt with {@code otherOwnerId} has to respect: that of the oldest
+   * other attempt that shares the intent and has not expired, or else that of the holder.
+   */
+  @Nullable IntentLease findEffectiveLease(KeyState state, long otherOwnerId) {
+    IntentLease holder = state.getIntentLease();
+    SequencedSet<IntentOwner> readers =
+        readersByKey.isEmpty() ? null : readersByKey.get(state.getKey());
+    if (holder == null || readers == null) {
+      return holder;
+    }
+    long nowNanos = loop.getMonotonicNanos();
+    readers.removeIf(reader -> reader.isReleased);
+    IntentLease oldest = holder.isExpired(nowNanos) ? null : holder;
+    for (IntentOwner reader : readers) {
+      if ((oldest == null || reader.getStartMicros() < oldest.getStartMicros())
+          && reader.getOwnerId() != otherOwnerId
+          && !reader.isExpired(nowNanos)) {
+        oldest = reader;
+      }
+    }
+    return oldest == null ? holder : oldest;
+  }
+
+  /** Returns the keys whose intents each reader shares without being their holder. */
+  Map<IntentOwner, List<Key>> groupKeysByReader() {
+    Map<IntentOwner, List<Key>> keysByReader = new LinkedHashMap<>();
+    readersByKey.forEach(
+        (key, readers) ->
+            readers.forEach(
+                reader -> keysByReader.computeIfAbsent(reader, _ -> new ArrayList<>()).add(key)));
+    return keysByReader;
   }
 
   /** Returns the successor of a holder that has ended, or null if the intent is now free. */

@@ -76,6 +76,7 @@ final class VoteCollector {
   /** Leaves a second round of votes to the client and to recovery. */
   private void collectVotes(ShardAttempt attempt) {
     if (!attempt.isVoted()
+        || attempt.getParticipants().length > RecoveryService.MAX_FAN_OUT_COUNT
         || !decisions.verifyVote(attempt)
         || !requester.hasSpareRequestSlots(attempt.getParticipants())) {
       return;
