@@ -43,3 +43,10 @@ and that with half the proxy's target delay (4 and 3 s).
 **Limit.** During the burst, only 700 to 6,200 transactions commit per second. No test shows that, because the simulator has no collector and no blocking threads,
 and its refusals take no CPU. `SharedClientCpuTest` shows the slow recovery, as an expected failure: in the second second after a burst, 40 sessions that
 share one CPU have latencies above 1 s, and a single session stays under 100 ms.
+
+## The question at full size
+
+One machine has neither 30 groups nor 2,000 sessions. With 90 servers, 25 client machines and the customer's profile:
+
+1. While one group is down for 60 s, do under 1% of the requests on healthy shards fail, apart from those for keys that were held at its start?
+2. Does the load recover within 2 s after a burst of three times the peak, a pause of a proxy, a zone's return and a cold start?
