@@ -3,11 +3,11 @@ package io.intervalkv.server.metadata;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.ShardInfo;
 import io.intervalkv.protocol.message.Request;
-import io.intervalkv.server.shard.ShardSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
 /**
@@ -23,8 +23,8 @@ public final class WatermarkTree {
   private static final int MIN_CHILD_COUNT = 3;
   private static final int MAX_CHILD_COUNT = 16;
 
-  private static final long MAX_SILENCE_NANOS =
-      2 * ShardSettings.DEFAULT.maintenanceInterval().toNanos();
+  /** Twice the default interval of the reports. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final int parentId;
   private final Map<Integer, Long> reportsByChildId = new TreeMap<>();
