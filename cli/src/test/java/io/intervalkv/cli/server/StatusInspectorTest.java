@@ -36,6 +36,7 @@ class StatusInspectorTest {
   @Test
   void sumsTheShardsOfTheNode() {
     assertThat(sumRepairBytes(3)).hasValue(2 * REPLICA_BYTES);
+    rolesByNodeId.put(3, Role.FOLLOWER);
     assertThat(sumRepairBytes(4)).hasValue(0);
   }
 
@@ -75,16 +76,40 @@ class StatusInspectorTest {
     assertThat(sumRepairBytes(5)).isEmpty();
   }
 
+  @Test
+  void refusesAMapThatIsOlderThanTheLocalOne() {
+    assertThat(sumRepairBytes(createMap(2, dataShard), 3)).isEmpty();
+  }
+
+  @Test
+  void refusesBesideAnImpairedShardOfOtherNodes() {
+    assertThat(sumRepairBytes(4)).isEmpty();
+  }
+
+  @Test
+  void refusesBesideAShardWithTwoReplicas() {
+    dataShard = new ShardInfo(1, dataShard.range(), REPLICAS.subList(0, 2));
+    assertThat(sumRepairBytes(3)).isEmpty();
+  }
+
   private OptionalLong sumRepairBytes(int nodeId) {
+    return sumRepairBytes(createMap(1, dataShard), nodeId);
+  }
+
+  private OptionalLong sumRepairBytes(ClusterMap localMap, int nodeId) {
+    ClusterMap map = createMap(1, dataShard);
+    List<ClusterStatus.NodeReport> reports =
+        map.getNodes().stream().map(this::createReport).toList();
+    return StatusInspector.sumRepairBytes(new ClusterStatus(map, reports), localMap, nodeId);
+  }
+
+  private static ClusterMap createMap(long epoch, ShardInfo shard) {
     List<NodeInfo> nodes =
         IntStream.rangeClosed(1, 4)
             .mapToObj(id -> new NodeInfo(id, new NodeAddress("db" + id, 7400), "zone" + id, 1))
             .toList();
-    ClusterMap map =
-        new ClusterMap(
-            1, 1, nodes, new ShardInfo(0, HashRange.EMPTY, REPLICAS), List.of(dataShard));
-    return StatusInspector.sumRepairBytes(
-        new ClusterStatus(map, nodes.stream().map(this::createReport).toList()), nodeId);
+    return new ClusterMap(
+        1, epoch, nodes, new ShardInfo(0, HashRange.EMPTY, REPLICAS), List.of(shard));
   }
 
   private ClusterStatus.NodeReport createReport(NodeInfo node) {

@@ -257,9 +257,22 @@ final class DataDirectory implements AutoCloseable {
     return new DiskSpace(getFreeBytes(), path.toFile().getTotalSpace());
   }
 
-  /** The engines must be closed. */
+  /** Returns 0 if a state is a link, or on another file system. The engines must be closed. */
   long measureStateBytes() {
-    return listLoopPaths().mapToLong(RocksDbDirectory::measureDatabaseBytes).sum();
+    List<Path> databases =
+        listLoopPaths().flatMap(loop -> RocksDbDirectory.listDatabases(loop).stream()).toList();
+    return databases.stream().allMatch(this::isLocalDirectory)
+        ? databases.stream().mapToLong(RocksDbDirectory::measureDatabaseBytes).sum()
+        : 0;
+  }
+
+  private boolean isLocalDirectory(Path other) {
+    try {
+      return !Files.isSymbolicLink(other)
+          && Files.getFileStore(other).equals(Files.getFileStore(path));
+    } catch (IOException exception) {
+      throw new StorageIoException("cannot access " + other + ": " + exception, exception);
+    }
   }
 
   /** Keeps the logs and the records. The engines must be closed. */

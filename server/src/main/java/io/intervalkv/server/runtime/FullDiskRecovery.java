@@ -1,15 +1,11 @@
 package io.intervalkv.server.runtime;
 
-import io.intervalkv.protocol.cluster.ClusterMap;
-import io.intervalkv.protocol.cluster.ConnectString;
-import io.intervalkv.protocol.cluster.NodeAddress;
-import io.intervalkv.protocol.cluster.NodeInfo;
+import io.intervalkv.server.damage.LoopRecovery;
 import io.intervalkv.server.formation.NodeRecord;
 import io.intervalkv.server.formation.NodeRecordFile;
 import io.intervalkv.storage.engine.DiskBudget;
 import io.intervalkv.storage.engine.DiskSpace;
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,18 +49,12 @@ record FullDiskRecovery(
 
   private OptionalLong measureRepairBytes() {
     NodeRecord record = NodeRecordFile.readIntactRecord(directory.openNodeDirectory()).orElse(null);
-    if (record == null || record.cluster() == null) {
+    if (record == null
+        || record.cluster() == null
+        || record.requireCluster().founding().settings().replicationFactor()
+            < LoopRecovery.MIN_LOG_REBUILD_REPLICA_COUNT) {
       return OptionalLong.empty();
     }
-    ClusterMap map = record.requireCluster().map();
-    List<NodeAddress> addresses =
-        map.getNodes().stream()
-            .filter(node -> node.nodeId() != record.nodeId())
-            .map(NodeInfo::address)
-            .toList();
-    return addresses.isEmpty()
-        ? OptionalLong.empty()
-        : inspector.measureRepairBytes(
-            new ConnectString(addresses).withClusterId(map.getClusterId()), record.nodeId());
+    return inspector.measureRepairBytes(record.requireCluster().map(), record.nodeId());
   }
 }

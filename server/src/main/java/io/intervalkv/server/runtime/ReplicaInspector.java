@@ -1,6 +1,6 @@
 package io.intervalkv.server.runtime;
 
-import io.intervalkv.protocol.cluster.ConnectString;
+import io.intervalkv.protocol.cluster.ClusterMap;
 import java.util.OptionalLong;
 
 /** Asks the other nodes whether they could repair all replicas of a stopped node. */
@@ -10,7 +10,9 @@ public interface ReplicaInspector {
 
   /**
    * Returns the size of the shards of {@code nodeId} on the other nodes. The result is empty unless
-   * each of these shards commits, and all its other replicas are healthy. Blocks for seconds.
+   * all shards commit, and all replicas on other nodes are healthy. Blocks for seconds.
+   *
+   * @param localMap the latest map that the node has stored
    */
-  OptionalLong measureRepairBytes(ConnectString otherNodes, int nodeId);
+  OptionalLong measureRepairBytes(ClusterMap localMap, int nodeId);
 }

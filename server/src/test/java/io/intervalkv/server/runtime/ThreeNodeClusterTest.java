@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.intervalkv.protocol.Key;
-import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
@@ -215,13 +214,11 @@ class ThreeNodeClusterTest {
   @Test
   void deletesTheStateOnAFullDiskOnlyIfItsRepairFitsAndIsDue() throws Exception {
     commitTransactions(10, 16 << 10);
-    ConnectString expectedNodes =
-        new ConnectString(List.of(cluster.getAddress(1), cluster.getAddress(2)))
-            .withClusterId(client.getClusterMap().getClusterId());
+    long clusterId = client.getClusterMap().getClusterId();
     long repairBytes = 10 * REPAIR_BYTES_PER_SECOND;
     ReplicaInspector inspector =
-        (otherNodes, nodeId) -> {
-          assertThat(otherNodes).isEqualTo(expectedNodes);
+        (localMap, nodeId) -> {
+          assertThat(localMap.getClusterId()).isEqualTo(clusterId);
           assertThat(nodeId).isEqualTo(3);
           return OptionalLong.of(repairBytes);
         };

@@ -7,6 +7,7 @@ import io.intervalkv.storage.engine.PartialReplacement;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageDirectory;
+import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,27 +76,34 @@ public final class RocksDbDirectory implements EngineDirectory {
     }
   }
 
-  /** Returns the size of the closed databases in the loop directory {@code path}. */
-  public static long measureDatabaseBytes(Path path) {
-    return listDatabases(path).stream()
-        .flatMap(database -> listRegularFiles(database).stream())
-        .mapToLong(file -> file.toFile().length())
-        .sum();
+  /** Returns the size of a closed database of {@link #listDatabases}. */
+  public static long measureDatabaseBytes(Path database) {
+    return listRegularFiles(database).stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
   /**
-   * Deletes the closed databases in the loop directory {@code path}. After a crash, the rest of one
-   * counts as damaged.
+   * Deletes each closed database in the loop directory {@code path} atomically: it first gets the
+   * name of a checkpoint, which {@link #deleteUnusedFiles} also deletes after a crash.
    */
   public static void deleteDatabases(Path path) {
-    listDatabases(path).forEach(RocksDbDirectory::deleteDatabase);
+    deleteUnusedFiles(path);
+    for (Path database : listDatabases(path)) {
+      try {
+        Files.move(database, path.resolve(formatName(1) + CHECKPOINT_SUFFIX));
+      } catch (IOException exception) {
+        throw new StorageIoException("cannot rename " + database + ": " + exception, exception);
+      }
+      LocalDirectory.openDirectory(path).syncDirectory();
+      deleteUnusedFiles(path);
+    }
   }
 
-  /** Returns the oldest generation first. */
-  private static List<Path> listDatabases(Path path) {
+  /** Returns the databases in the loop directory {@code path}, the oldest first. */
+  public static List<Path> listDatabases(Path path) {
     return listGenerations(LocalDirectory.openDirectory(path)).stream()
         .sorted()
         .map(number -> path.resolve(formatName(number)))
+        .filter(Files::isDirectory)
         .toList();
   }
 
@@ -259,7 +267,7 @@ public final class RocksDbDirectory implements EngineDirectory {
   private static void deleteDatabase(Path database) {
     List<Path> files = listRegularFiles(database);
     if (!files.isEmpty()) {
-      LOGGER.info("Deleting the database {}", database);
+      LOGGER.info("Deleting the replaced database {}", database);
     }
     files.forEach(LocalDirectory::deleteTree);
     // A directory that stays has no effect.
