@@ -47,6 +47,8 @@ Two runs killed all three nodes of a group under blocking sessions behind a prox
 ## Limits
 
 - Those commits are the ones in flight, and the blind writes of the next half second. A session could probe as soon as a leader's connection closes, but that would add a round to every failover, and was not built.
-- A commit of a program of 0.3.0 is never confirmed. During a partition between two of its groups, it aborts, although the program reaches both.
+- A prepare of format 6 counts as confirmed, so programs and proxies of 0.3.0 still hold keys. **Wrong guess:** rejecting them is the smaller harm. An independent tester showed that they then
+  commit nothing across a partition between two groups, which had worked before. `EarlierFormatTest` checks the rule.
+- During such a partition, a current session has one rejected commit about every 15 s, which `runTransaction` repeats.
 - Before the tree reports a group without a survivor, each leader needs 750 ms from its first undecided vote.
 - Nodes of 0.3.0 neither report nor reject.

@@ -170,7 +170,8 @@ public sealed interface Request extends Encodable {
    *     with the vote, or {@link IntentClaim#NO_OWNER}
    * @param deferredReads null in the request to a deferred participant itself
    * @param areParticipantsConfirmed whether each participant has just replied to the client, which
-   *     overrides a leader's suspicion of an outage. Format 6 omits it.
+   *     overrides a leader's suspicion of an outage. It is always true in format 6, whose clients
+   *     could never end a wrong suspicion.
    */
   record Prepare(
       AttemptId id,

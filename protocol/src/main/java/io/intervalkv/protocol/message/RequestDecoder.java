@@ -36,7 +36,8 @@ final class RequestDecoder {
               reader.readVarInt(),
               TransactionTag.decode(reader),
               type == 28 ? reader.readList(BinaryReader::readVarInt) : List.of());
-      case 3, 15 -> decodePrepare(reader, /* areParticipantsConfirmed= */ type == 15);
+      case 3 -> decodePrepare(reader, reader.getFormatVersion() < FormatRange.VERSION_7);
+      case 15 -> decodePrepare(reader, /* areParticipantsConfirmed= */ true);
       case 4 ->
           new Request.Decide(
               AttemptId.decode(reader),

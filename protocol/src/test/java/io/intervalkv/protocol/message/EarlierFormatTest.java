@@ -2,6 +2,7 @@ package io.intervalkv.protocol.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.protocol.AttemptId;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.TaggedValues;
 import io.intervalkv.protocol.TransactionTag;
@@ -56,6 +57,18 @@ class EarlierFormatTest {
   void asksOneShardInsteadOfACollector() {
     assertThat(Request.decode(encode(new Request.GetClusterVersion())))
         .isEqualTo(new Request.GetFreshVersion());
+  }
+
+  @Test
+  void confirmsTheParticipantsOfEveryPrepare() {
+    AttemptId id = new AttemptId(1, 2, 3);
+    Request prepare =
+        new Request.Prepare(id, 1, new int[] {1, 2}, 0, 1, 1, 1, List.of(), List.of(), 0);
+
+    assertThat(Request.decode(encode(prepare)))
+        .hasFieldOrPropertyWithValue("areParticipantsConfirmed", true);
+    assertThat(Request.decode(new BinaryReader(prepare.encodeToBytes(7), 7)))
+        .hasFieldOrPropertyWithValue("areParticipantsConfirmed", false);
   }
 
   @Test
