@@ -26,7 +26,13 @@ The transport already records when a connection last received a part of a frame.
 - The intents of that connection and start time last until 300 ms after the last progress, and then until the vote.
 - A closed connection, an abort and twice the reservation's timeout end this. An outcome query and the client's own `Resolve` ignore it.
 
-The assumed rate remains only for a vote without an announcement, so that clients of 0.3.0 lose nothing.
+The assumed rate remains only where no progress is visible: without an announcement, in format 6, and through a follower's relay.
+
+**A regression of the first version,** found by an independent tester: through a proxy with a link of 100 Mbit/s to its client, 15 MB aborted in each attempt. A proxy forwards only whole frames, so the node saw no progress, and the assumed rate was gone.
+The proxy now reports the progress of a session's frame to the node. The tests are `ForwardedConnectionTest.reportsTheProgressOfASessionsFrameToTheNode`, `NettyTransportTest.recordsTheProgressThatAProxyReportsToANode`
+and `StarvationTest.assumesARateForAnUploadInTheEarlierFormat`. The relay has none. On real processes, all eight calls at 12 and 3 MB/s then committed in their first attempt.
+
+Clients of 0.3.0 also pass the scripts of the two bugs above, and those of the protected retry and the shared intent.
 
 ## Costs and limits
 

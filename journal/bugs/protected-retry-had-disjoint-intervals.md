@@ -9,4 +9,5 @@ On real processes, four of four calls had failed after over 40 aborts. Four of f
 
 **Test.** `StarvationTest.commitsALateWriteOfAKeyWithReaders` fails without the fix.
 
-**Cost.** The next writer of the key waits for the decision of such an attempt. Its effect on the benchmarks with hot keys was not measured.
+**Cost.** The next writer of the key waits for the decision of such an attempt. In three alternating pairs of `bench reservation --skew 0.99`, the hottest key committed 45, 88 and 81 times a second before, and 152, 82 and 61 after.
+The shared machine moved the median commit between 3 and 11 ms, so these runs cannot show a cost below about a quarter.

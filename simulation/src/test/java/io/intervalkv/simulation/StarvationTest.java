@@ -12,6 +12,7 @@ import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
+import io.intervalkv.simulation.runtime.Releases;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +81,27 @@ class StarvationTest extends ScriptedClusterFixture {
     cluster.getScheduler().advanceTime(Duration.ofMillis(980));
 
     assertThat(read).isCompleted();
+  }
+
+  /** A proxy of that format reports no progress. */
+  @Test
+  void assumesARateForAnUploadInTheEarlierFormat() {
+    cluster.setReleaseSelector(() -> Releases.OLD);
+    Transaction transaction =
+        cluster
+            .waitForResult(cluster.startClient().connect(DatabaseOptions.DEFAULT))
+            .beginTransaction();
+    transaction.put(hotKey, VALUE);
+    for (byte index = 0; index < 3; index++) {
+      transaction.put(keys.getLast().withSort(new byte[] {index}), new byte[4 << 20]);
+    }
+    FrameRule upload = holdPrepares(2);
+
+    CompletableFuture<CommitResult> result = transaction.commitAsync();
+    cluster.getScheduler().advanceTime(Duration.ofMillis(1200));
+    upload.releaseFrames();
+
+    assertThat(cluster.waitForResult(result)).isInstanceOf(CommitResult.Committed.class);
   }
 
   private Body createSlowUpload(Key valueKey) {

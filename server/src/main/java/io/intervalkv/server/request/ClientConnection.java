@@ -47,6 +47,7 @@ final class ClientConnection implements ConnectionListener {
   private @Nullable SequencedMap<Long, Trace> traces;
 
   private int pendingReplyCount;
+  private int formatVersion;
   private boolean isClosed;
 
   ClientConnection(RequestDispatcher dispatcher, Connection connection, long connectionId) {
@@ -67,6 +68,7 @@ final class ClientConnection implements ConnectionListener {
   @Override
   public void handleFrame(BinaryReader frame) {
     int frameBytes = frame.getRemainingBytes();
+    formatVersion = frame.getFormatVersion();
     RequestFrame request = RequestFrame.decode(frame);
     if (request.request().hasReply()) {
       pendingReplyCount++;
@@ -168,6 +170,11 @@ final class ClientConnection implements ConnectionListener {
 
   long getQueuedBytes() {
     return isClosed ? 0 : connection.getQueuedBytes();
+  }
+
+  /** Returns that of the last frame. */
+  int getFormatVersion() {
+    return formatVersion;
   }
 
   long getProgressNanos() {

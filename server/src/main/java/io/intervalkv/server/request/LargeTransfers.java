@@ -115,7 +115,7 @@ final class LargeTransfers {
     if (sizeBytes == 0) {
       discardPrepare(key.id, key.shardId);
     } else {
-      uploads.addUpload(key.id, request);
+      uploads.addUpload(key.id, sizeBytes, request);
     }
     if (sizeBytes < minLargeBytes) {
       request.sendReply(RESERVED);

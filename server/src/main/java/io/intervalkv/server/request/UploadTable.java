@@ -1,6 +1,7 @@
 package io.intervalkv.server.request;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.runtime.EventLoop;
 import io.intervalkv.server.statemachine.PrepareUpload;
 import java.util.LinkedHashMap;
@@ -24,6 +25,11 @@ final class UploadTable {
   private record Upload(ClientConnection connection, long startNanos, long endNanos)
       implements PrepareUpload {
     @Override
+    public boolean isObservable() {
+      return connection.getFormatVersion() >= FormatRange.VERSION_7;
+    }
+
+    @Override
     public long getConnectionId() {
       return connection.getConnectionId();
     }
@@ -41,13 +47,20 @@ final class UploadTable {
     this.loop = loop;
   }
 
-  /** A repeated {@code reservation} on the same connection has no effect. */
-  void addUpload(AttemptId id, InboundRequest reservation) {
+  /**
+   * A repeated {@code reservation} on the same connection has no effect, unless a follower has
+   * relayed it. That passes no progress on, so its {@code sizeBytes} count at an assumed rate.
+   */
+  void addUpload(AttemptId id, int sizeBytes, InboundRequest reservation) {
+    long nowNanos = loop.getMonotonicNanos();
+    long startNanos = nowNanos;
     Upload previous = uploads.get(id);
-    if (previous != null && previous.getConnectionId() == reservation.getConnectionId()) {
+    if (reservation.isForwarded()) {
+      startNanos += sizeBytes * PrepareUpload.UNOBSERVED_NANOS_PER_BYTE;
+      startNanos = previous == null ? startNanos : Math.max(startNanos, previous.startNanos);
+    } else if (previous != null && previous.getConnectionId() == reservation.getConnectionId()) {
       return;
     }
-    long nowNanos = loop.getMonotonicNanos();
     while (uploads.size() >= MAX_UPLOAD_COUNT
         || (!uploads.isEmpty() && uploads.firstEntry().getValue().endNanos < nowNanos)) {
       uploads.pollFirstEntry();
@@ -55,7 +68,8 @@ final class UploadTable {
     long timeoutNanos = TimeUnit.MICROSECONDS.toNanos(reservation.getFrame().timeoutMicros());
     long durationNanos =
         TIMEOUT_FACTOR * Math.clamp(timeoutNanos, 0, MAX_DURATION_NANOS / TIMEOUT_FACTOR);
-    uploads.put(id, new Upload(reservation.getConnection(), nowNanos, nowNanos + durationNanos));
+    uploads.put(
+        id, new Upload(reservation.getConnection(), startNanos, startNanos + durationNanos));
   }
 
   @Nullable PrepareUpload findUpload(AttemptId id) {

@@ -7,6 +7,15 @@ import io.intervalkv.protocol.message.Request;
  * announced. It distinguishes a client on a slow link from a dead one.
  */
 public interface PrepareUpload {
+  /** The assumed rate, 10 MB/s, of an upload whose progress a participant cannot observe. */
+  long UNOBSERVED_NANOS_PER_BYTE = 100;
+
+  /**
+   * Returns whether the connection has format 7. A client of 0.3.0 announces only its large
+   * prepares, and a proxy of 0.3.0 passes no progress on.
+   */
+  boolean isObservable();
+
   /** Returns the {@link Responder#getConnectionId} of the announcement. */
   long getConnectionId();
 

@@ -233,7 +233,7 @@ final class NettyConnection
           int creditBytes = new BinaryReader(body, offset, length).readVarInt();
           sendCreditBytes += creditBytes;
           requestFlush();
-          if (creditBytes == 0 && !isServingRequests && listener != null) {
+          if (creditBytes == 0 && listener != null) {
             progressNanos = loop.getMonotonicNanos();
             listener.handleProgress();
           }

@@ -110,6 +110,14 @@ final class ForwardedConnection implements ConnectionListener, MemberLocator.Add
     }
   }
 
+  /** The node sees a frame only once it is complete here, and would take the session for dead. */
+  @Override
+  public void handleProgress() {
+    if (node != null) {
+      node.reportProgress();
+    }
+  }
+
   private void forwardTrace(Trace trace, Stage stage, Connection target) {
     trace.recordArrival(stage, loop.getMonotonicNanos());
     target.sendTrace(trace.withSendStage(stage));

@@ -56,6 +56,7 @@ class NettyTransportTest {
   private final BlockingQueue<String> serverCloses = new LinkedBlockingQueue<>();
   private final BlockingQueue<byte[]> clientFrames = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> clientCloses = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Connection> serverConnections = new LinkedBlockingQueue<>();
   private NettyServer server;
 
   @BeforeEach
@@ -91,6 +92,26 @@ class NettyTransportTest {
     int openingBytes = 18;
     assertThat(clientLoop.getSentBytes())
         .isEqualTo(2 * chunkHeaderBytes + openingBytes + 100 * 4 + 99 * 100 / 2);
+  }
+
+  @Test
+  void recordsTheProgressThatAProxyReportsToANode() throws Exception {
+    Connection connection =
+        sendFrames(new NodeAddress(HOST, server.getPort()), CLUSTER_ID, 0, new byte[0]);
+    clientFrames.take();
+
+    clientLoop.execute(
+        () -> {
+          connection.reportProgress();
+          connection.send(writer -> {});
+        });
+    clientFrames.take();
+
+    Connection accepted = serverConnections.take();
+    assertThat(
+            CompletableFuture.supplyAsync(accepted::getProgressNanos, serverLoops.get(0)::execute)
+                .join())
+        .isNotZero();
   }
 
   @Test
@@ -411,6 +432,7 @@ class NettyTransportTest {
       if (handshake.clusterId() != CLUSTER_ID) {
         throw new ConnectionRefusedException("wrong clusterId");
       }
+      serverConnections.add(connection);
       return createListener(
           frame -> {
             assertThat(serverLoops.get(loopIndex).isLoopThread()).isTrue();

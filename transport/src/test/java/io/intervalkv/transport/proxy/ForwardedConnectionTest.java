@@ -66,6 +66,16 @@ class ForwardedConnectionTest {
   }
 
   @Test
+  void reportsTheProgressOfASessionsFrameToTheNode() {
+    Route route = new Route().connectNode();
+
+    route.forwarded.handleProgress();
+
+    assertThat(route.node.progressCount).isEqualTo(1);
+    assertThat(route.session.progressCount).isZero();
+  }
+
+  @Test
   void pausesOnlyTheRepliesOfAStalledSession() {
     Route stalled = new Route().connectNode();
     Route healthy = new Route().connectNode();
@@ -194,6 +204,12 @@ class ForwardedConnectionTest {
     long queuedBytes;
     boolean isClosed;
     int flushCount;
+    int progressCount;
+
+    @Override
+    public void reportProgress() {
+      progressCount++;
+    }
 
     @Override
     public void flush() {

@@ -33,7 +33,7 @@ public final class ShardAttempt extends KeyHolder {
 
   private Status status = Status.VALIDATING;
   private long connectionId;
-  private boolean isAnnounced;
+  private boolean isUploadObserved;
   private boolean isResolving;
   private boolean isCollectionScheduled;
   private long nextPartialRoundNanos = Long.MIN_VALUE;
@@ -216,13 +216,13 @@ public final class ShardAttempt extends KeyHolder {
     connectionId = newConnectionId;
   }
 
-  /** Returns whether a reservation has preceded the prepare request. */
-  public boolean isAnnounced() {
-    return isAnnounced;
+  /** Returns whether the other participants defer their rejections during the client's upload. */
+  public boolean isUploadObserved() {
+    return isUploadObserved;
   }
 
-  public void setAnnounced(boolean newIsAnnounced) {
-    isAnnounced = newIsAnnounced;
+  public void setUploadObserved(boolean isObserved) {
+    isUploadObserved = isObserved;
   }
 
   /** Returns from when a sweep may start another round of recovery. */

@@ -7,6 +7,7 @@ import io.intervalkv.protocol.ParticipantState.Committed;
 import io.intervalkv.protocol.ParticipantState.Decision;
 import io.intervalkv.protocol.ParticipantState.Forgotten;
 import io.intervalkv.protocol.TransactionTag;
+import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.ErrorCode;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
@@ -129,9 +130,14 @@ final class CommitService {
       ShardAttempt attempt =
           attempts.addAttempt(request.id(), request.startMicros(), request.tag());
       attempt.setConnectionId(responder.getConnectionId());
-      attempt.setAnnounced(responder.findUpload(request.id()) != null);
+      PrepareUpload upload = responder.findUpload(request.id());
+      // Before format 7, another participant may run 0.3.0, which rejects at once.
+      attempt.setUploadObserved(
+          upload != null
+              && upload.isObservable()
+              && loopContext.getClusterMap().getFormat().activeVersion() >= FormatRange.VERSION_7);
       prepares.startValidation(attempt, request, responder);
-      if (attempt.isAnnounced() && attempt.isValidating()) {
+      if (upload != null && attempt.isValidating()) {
         intents.suspendExpiry(request.intentOwnerId());
       }
     }
