@@ -78,3 +78,22 @@ So a change that alters every seed can be expected to break about three tests. T
 
 At a load average of 40 to 90 from other work, `BenchWorkloadsTest.verifiesContendedReservationsThroughAGateway` once counted no commit in its 2 s, of 66 in all. On four otherwise idle cores, the same command committed 95 to 114 requests,
 and 94 to 125 with the build before, in three runs each. The test is unchanged.
+
+## Eight cores
+
+CI then had 8 cores and 90 minutes. `38867064` passed there in 73.5 minutes, in one run. Other work kept the load average at 30 to 110, and the run had a higher scheduling priority. The benchmark's test passed too.
+
+| Step | Seconds |
+|---|---|
+| Compilation, beside the build of the release | 302 |
+| `simulation` | 627 |
+| The four other deterministic modules | 70 |
+| `cli` | 1,450 |
+| `tools` | 467 |
+| `storage`, `backup`, `server`, `gateway` | 281, 249, 187, 180 |
+| The nine other modules | 231 |
+| `bin/check-release` | 330 |
+
+`simulation` had two JVMs, and used about three cores. The deterministic modules now run two at a time, with one JVM per two cores, and the compilation has as many threads. Their gain was not measured.
+
+The other modules keep one JVM. A second one could save up to half of their 51 minutes, since they used about one core. But no run has shown that two clusters on eight cores keep their timeouts, and the limit leaves room.

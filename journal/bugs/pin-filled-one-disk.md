@@ -26,6 +26,8 @@ Only the tester's script fills a real disk. In one run with a pin, the node dele
 - It deleted file by file. After a kill, the rest opened with missing blob files, and its repair waited for space. **Wrong guess:** that the start would refuse such a database. Now a rename precedes the deletion.
 - It counted a state on another file system as space to gain. Such a node now deletes nothing.
 
+The scripts for the first two pass, in one run each. No test in CI interrupts the deletion.
+
 **Cost.** The repair copies all rows of the node. Until it ends, the old state is no fallback for the loss of both other replicas.
 
 **Limits.** The node is down while the pin or feed needs more than its disk. It stays down if the deletion would not leave spare space.
