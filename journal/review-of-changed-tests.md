@@ -168,3 +168,8 @@ A developer who did not write them found each as strict as before, or required b
 | `ClusterClockTest.adoptsAnUpperBoundWithoutALease...` | One of three rows asserted the bug for a later epoch. All three now hold within one epoch, and five are new |
 | `MapChecker` | It also accepts a correction whose generation is a history number, because each confirmed shard now reports its voters |
 | `VoterReportTest` | The expected failure passes after the epoch has risen, as it does with each confirmation |
+
+## The limit of `AcknowledgementDelayTest` stays
+
+Its former limit of 0.3 s was part of a bug: it [lost real-time order](cluster-time.md#following-a-jump-without-acknowledging-it) after a longer jump of one raw clock, so a version up to 4.27 s ahead must wait in full.
+The former test would pass if only a version beyond that lead waited briefly. But such a version can also come from a jumped clock, when the session's reports are stale, and the short wait would then acknowledge it too early (reasoned).

@@ -5,7 +5,9 @@
 **Cause, in part.** All refusals had the messages of the session's `SheddingRule`. That takes three periods with a rising count of open calls as an excess, and then sheds while calls wait.
 That the gateway's slow acceptance of streams causes the rise is a guess; it was not measured.
 
-**No fix was tried.** During the rise, a fixed concurrency and an open load are indistinguishable, and a later start of shedding would lengthen the queues of each real burst.
-The promising part is the end: shedding could pause once refusals no longer lower the count. That needs the burst benchmarks on an idle machine.
+During the rise, a fixed concurrency and an open load are indistinguishable, and a later start of shedding would lengthen the queues of each real burst.
+
+**Attempt, not kept.** Shedding paused every 2 s, and resumed only if the count still rose after 100 ms. The test below passed, as did a model of 2,000 callers with a backoff of up to 80 ms. With 500 ms they were still refused,
+because callers that return one by one look like an excess during each pause. The tester's tasks probably return as slowly. The simulator's overload tests did not finish with it.
 
 **Test.** The expected failure `TransactionLimiterTest.endsSheddingForAFixedConcurrencyThatHasRisenGradually`.

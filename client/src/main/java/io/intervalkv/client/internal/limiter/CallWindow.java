@@ -2,6 +2,7 @@ package io.intervalkv.client.internal.limiter;
 
 import io.intervalkv.protocol.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 
@@ -13,8 +14,9 @@ import java.util.function.Predicate;
  * <p>The {@link DelayProbe} and the {@link CommitDelay} give the samples. The first long delay
  * holds the count of running calls, further ones lower it, and each short one raises it. So a stall
  * closes the window only until the CPU is idle again. Only while the {@link LoadMeter} shows an
- * excess does the window keep commits fast, and grow gradually. Confined to the loop, apart from
- * {@link #isOpen}, {@link #isSaturated} and {@link #isLimiting}. See journal/session-limiter.md.
+ * excess, or during a {@link CpuShortage}, does the window keep commits fast, and grow gradually.
+ * Confined to the loop, apart from {@link #isOpen}, {@link #isSaturated} and {@link #isLimiting}.
+ * See journal/session-limiter.md.
  */
 public final class CallWindow {
   private static final double UNBOUNDED = Double.POSITIVE_INFINITY;
@@ -31,6 +33,12 @@ public final class CallWindow {
   /** The highest relative growth of a saturated window in the latency of one commit. */
   private static final double SATURATED_GROWTH = 0.25;
 
+  /** With 1.5, the backlog of a burst took 7 s to drain. */
+  private static final double SHORTAGE_FACTOR = 1.2;
+
+  /** Suffices to drain the backlog of a stall, and bounds the damage until a shortage shows. */
+  private static final double STALL_FACTOR = 5;
+
   /** What an excess may run at first, in addition to twice the calls of the proven rate. */
   private static final int MIN_INITIAL_COUNT = 3;
 
@@ -44,8 +52,9 @@ public final class CallWindow {
   private static final long MAX_MINIMAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /**
-   * Replaces that time if only a single call is minimal. Hundreds of such sessions still delay each
-   * other, and if all accepted that delay, their windows would grow again.
+   * Replaces that time if only a single call is minimal, or the machine lacks CPU time. Hundreds of
+   * such sessions still delay each other, and if all accepted that delay, their windows would grow
+   * again.
    */
   private static final long MAX_SINGLE_CALL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -67,11 +76,16 @@ public final class CallWindow {
   private final BlockedCalls blockedCalls;
   private final StallDetector stallDetector;
   private final CommitDelay commitDelay = new CommitDelay();
+  private final CpuShortage cpuShortage = new CpuShortage();
   private final ShortTimeoutWindow shortTimeoutWindow = new ShortTimeoutWindow();
   private final IntSupplier runningCallCounter;
+  private final BooleanSupplier sheddingCheck;
 
   private volatile double maxCallCount = UNBOUNDED;
   private volatile boolean isSaturated;
+
+  /** Whether the window has reached {@link #computeToleratedCount}. */
+  private volatile boolean isAtTolerance;
 
   /** The delay of the last samples, relative to its target. */
   private double previousRatio;
@@ -90,6 +104,7 @@ public final class CallWindow {
 
   /**
    * @param virtualThreadStarter see {@link DelayProbe}
+   * @param sheddingCheck returns whether the session sheds
    * @param openingListener runs on any thread when the window may grow without the end of a call
    */
   CallWindow(
@@ -97,6 +112,7 @@ public final class CallWindow {
       Predicate<Runnable> virtualThreadStarter,
       IntSupplier runningCallCounter,
       LoadMeter load,
+      BooleanSupplier sheddingCheck,
       BlockedCalls blockedCalls,
       StallDetector stallDetector,
       Runnable openingListener) {
@@ -105,12 +121,13 @@ public final class CallWindow {
             loop,
             virtualThreadStarter,
             () -> {
-              if (!load.isExcessive()) {
+              if (!isGrowthGradual()) {
                 openingListener.run();
               }
             });
     this.runningCallCounter = runningCallCounter;
     this.load = load;
+    this.sheddingCheck = sheddingCheck;
     this.blockedCalls = blockedCalls;
     this.stallDetector = stallDetector;
   }
@@ -138,7 +155,7 @@ public final class CallWindow {
       shortTimeoutWindow.recordWait(nowNanos);
     } else {
       waitNanos = nowNanos;
-      startProbe(nowNanos, /* isUrgent= */ !load.isExcessive() && previousRatio < 1);
+      startProbe(nowNanos, /* isUrgent= */ !isGrowthGradual() && previousRatio < 1);
     }
     return false;
   }
@@ -198,6 +215,11 @@ public final class CallWindow {
     }
   }
 
+  /** Otherwise each short delay doubles a closed window, and the next probe follows at once. */
+  private boolean isGrowthGradual() {
+    return load.isExcessive() || isAtTolerance;
+  }
+
   private boolean isBusy() {
     return runningCallCounter.getAsInt() >= BUSY_CALL_COUNT;
   }
@@ -242,32 +264,51 @@ public final class CallWindow {
   }
 
   private void addSample(double probeRatio, long nowNanos) {
-    boolean isExcessive = load.isExcessive();
-    double commitRatio = commitDelay.takeDelayRatio(nowNanos, isSaturated, isExcessive);
-    double ratio = Math.max(probeRatio, commitRatio * computeCommitWeight());
-    if (isExcessive && ratio < 1 && commitRatio == CommitDelay.NO_RATIO) {
+    double commitRatio = commitDelay.takeDelayRatio(nowNanos, isSaturated, load.isExcessive());
+    load.setCpuShort(
+        cpuShortage.addSample(probeRatio, commitRatio, sheddingCheck.getAsBoolean(), nowNanos));
+    double toleratedCount = computeToleratedCount(nowNanos);
+    isAtTolerance = toleratedCount != UNBOUNDED && maxCallCount >= toleratedCount;
+    boolean isStrict = isGrowthGradual();
+    double ratio = Math.max(probeRatio, commitRatio * (isAtTolerance ? 1 : computeCommitWeight()));
+    if (isStrict && ratio < 1 && commitRatio == CommitDelay.NO_RATIO) {
       return;
     }
     // A step takes effect only after a commit's latency, so it is spread over that time.
     double weight = Math.min(1, (nowNanos - sampleNanos) / commitDelay.getResponseNanos());
     // The work of a saturated loop arrives in batches, between which a probe can find it idle.
     double recentRatio =
-        isExcessive ? Math.max(ratio, Math.min(previousRatio, MAX_INHERITED_RATIO) / 2) : ratio;
+        isStrict ? Math.max(ratio, Math.min(previousRatio, MAX_INHERITED_RATIO) / 2) : ratio;
     if (ratio >= 1) {
       limitCount(runningCallCounter.getAsInt(), nowNanos);
       if (previousRatio >= 1) {
         lowerCount(Math.min(ratio, previousRatio), weight, nowNanos);
       }
     } else if (waitNanos >= sampleNanos) {
-      double growth = isExcessive && isSaturated ? SATURATED_GROWTH * weight : 1;
-      maxCallCount = maxCallCount * (1 + growth * Math.max(0, 1 - recentRatio));
+      double growth = isStrict && isSaturated ? SATURATED_GROWTH * weight : 1;
+      double grownCount = maxCallCount * (1 + growth * Math.max(0, 1 - recentRatio));
+      maxCallCount = isStrict ? grownCount : Math.min(grownCount, toleratedCount);
     } else if (waitNanos < nowNanos - MAX_UNUSED_NANOS) {
       maxCallCount = UNBOUNDED;
       isSaturated = false;
     }
     acceptUnavoidableDelay(commitRatio, nowNanos);
+    isAtTolerance = toleratedCount != UNBOUNDED && maxCallCount >= toleratedCount;
     previousRatio = recentRatio;
     sampleNanos = nowNanos;
+  }
+
+  /**
+   * After late probes, the window returns only to this count at once. More calls must keep the
+   * commits fast: slow ones conflict and cost more CPU, which would prolong the overload.
+   */
+  private double computeToleratedCount(long nowNanos) {
+    if (!load.isCpuShort() && !(isSaturated && cpuShortage.hasLateProbe(nowNanos))) {
+      return UNBOUNDED;
+    }
+    double factor = load.isCpuShort() ? SHORTAGE_FACTOR : STALL_FACTOR;
+    return Math.max(
+        MIN_INITIAL_COUNT, factor * load.computeProvenCount(commitDelay.getResponseNanos()));
   }
 
   /**
@@ -291,16 +332,22 @@ public final class CallWindow {
         Math.max(
             load.computeProvenCount(commitDelay.getUsualNanos()),
             Math.min(MAX_MINIMAL_COUNT, load.computeArrivalCount(MINIMAL_ARRIVAL_NANOS)));
-    if (maxCallCount >= Math.max(2, minCount)) {
+    boolean isMinimal = maxCallCount < Math.max(2, minCount);
+    boolean isHeldAtTolerance =
+        load.isCpuShort()
+            && !load.isExcessive()
+            && maxCallCount <= computeToleratedCount(nowNanos)
+            && (commitRatio >= 1 || commitRatio == CommitDelay.NO_RATIO);
+    if (!isMinimal && !isHeldAtTolerance) {
       restartMinimalPeriod(nowNanos);
     } else if (commitRatio >= 1) {
       slowSampleCount++;
       inverseSlowNanosSum += 1.0 / commitDelay.getSampleLatencyNanos();
-      long maxNanos = minCount < 2 ? MAX_SINGLE_CALL_NANOS : MAX_MINIMAL_NANOS;
+      long maxNanos = minCount < 2 || load.isCpuShort() ? MAX_SINGLE_CALL_NANOS : MAX_MINIMAL_NANOS;
       if (nowNanos - minimalStartNanos >= maxNanos) {
         // The harmonic mean ignores a burst's peak. The minimum would leave most samples slow.
         commitDelay.acceptLatency(Math.round(slowSampleCount / inverseSlowNanosSum));
-        isSaturated = false;
+        isSaturated &= load.isCpuShort();
         restartMinimalPeriod(nowNanos);
       }
     }

@@ -36,6 +36,7 @@ final class LoadMeter {
   private volatile double provenRate;
 
   private volatile boolean isExcessive;
+  private volatile boolean isCpuShort;
 
   /**
    * @param backlogCheck returns whether calls wait, which prolongs an excess
@@ -60,6 +61,15 @@ final class LoadMeter {
 
   boolean isExcessive() {
     return isExcessive;
+  }
+
+  /** Returns whether the last sample of the {@link CallWindow} showed a {@link CpuShortage}. */
+  boolean isCpuShort() {
+    return isCpuShort;
+  }
+
+  void setCpuShort(boolean isNowCpuShort) {
+    isCpuShort = isNowCpuShort;
   }
 
   /** Returns how many calls the highest recently served rate has in {@code durationNanos}. */
@@ -92,7 +102,10 @@ final class LoadMeter {
       provenRate = minRate + (provenRate - minRate) / (1 + elapsedNanos / DECAY_NANOS);
       // The batches of an overload would raise the proven rate above the capacity.
       boolean isBehind = isExcessive && arrivalRate > END_FACTOR * servedRate;
-      provenRate = Math.max(provenRate, isBehind ? steadyRate : servedRate);
+      // A session's share of a busy CPU varies, so its peaks prove no rate.
+      if (!(isCpuShort && backlogCheck.getAsBoolean())) {
+        provenRate = Math.max(provenRate, isBehind ? steadyRate : servedRate);
+      }
       if (arrivalRate > (isExcessive ? END_FACTOR : START_FACTOR) * provenRate) {
         isExcessive = true;
         excessNanos = nowNanos;

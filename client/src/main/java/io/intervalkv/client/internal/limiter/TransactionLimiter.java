@@ -42,6 +42,9 @@ public final class TransactionLimiter {
   /** A load without an excess may queue the calls of this time, which a few stalls can cause. */
   private static final double MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Replaces that time during a {@link CpuShortage}, which leaves little CPU for a backlog. */
+  private static final double MAX_SHORTAGE_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** More large commits would only compete for the same queues of the nodes. */
   private static final long MAX_LARGE_COMMIT_BYTES = 32 << 20;
 
@@ -126,6 +129,7 @@ public final class TransactionLimiter {
             virtualThreadStarter,
             this::getStartedCount,
             load,
+            shedding::isShedding,
             blockedCalls,
             new StallDetector(
                 () ->
@@ -189,7 +193,10 @@ public final class TransactionLimiter {
     }
     int queuedCount = queuedCallCount.get();
     if (!shedding.isShedding()
-        || (!load.isExcessive() && queuedCount < load.computeProvenCount(MAX_BACKLOG_NANOS))) {
+        || (!load.isExcessive()
+            && queuedCount
+                < load.computeProvenCount(
+                    load.isCpuShort() ? MAX_SHORTAGE_BACKLOG_NANOS : MAX_BACKLOG_NANOS))) {
       return null;
     }
     if (hasEnoughWaiters(queuedCount)

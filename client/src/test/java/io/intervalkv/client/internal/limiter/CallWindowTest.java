@@ -3,6 +3,7 @@ package io.intervalkv.client.internal.limiter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.intervalkv.transport.testing.ManualEventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,7 @@ class CallWindowTest {
           task -> false,
           commits::size,
           load,
+          () -> false,
           new BlockedCalls(load, () -> 0, () -> {}),
           new StallDetector(() -> !commits.isEmpty()),
           () -> {});
@@ -106,6 +108,36 @@ class CallWindowTest {
     runLoad(2000, /* intervalMillis= */ 2, runningCount -> 10 + runningCount);
 
     assertThat(window.isSaturated()).isFalse();
+    assertThat(queuedCount).isZero();
+  }
+
+  /**
+   * Other sessions keep the CPU busy, so each commit takes 300 ms and some probes are late. The
+   * usual load would then run 15 calls, whose conflicts prolong the overload.
+   */
+  @Test
+  void boundsTheUsualLoadWhileItsMachineLacksCpuTime() {
+    for (int period = 0; period < 15; period++) {
+      runLoad(100, USUAL_INTERVAL_MILLIS, runningCount -> 300);
+      window.recordAttempt(loop.getMonotonicNanos());
+      loop.advanceClocks(Duration.ofMillis(30));
+    }
+
+    assertThat(maxRunningCount).isLessThan(6);
+  }
+
+  /** Every fourth commit is fast, as between the stalls of a busy host. */
+  @Test
+  void servesTheUsualLoadWhileItsMachineStalls() {
+    for (int period = 0; period < 15; period++) {
+      runLoad(
+          100,
+          USUAL_INTERVAL_MILLIS,
+          runningCount -> startedCount % 4 == 0 ? USUAL_LATENCY_MILLIS : 60);
+      loop.advanceClocks(Duration.ofMillis(30));
+    }
+    runLoad(50, USUAL_INTERVAL_MILLIS, runningCount -> USUAL_LATENCY_MILLIS);
+
     assertThat(queuedCount).isZero();
   }
 
