@@ -173,3 +173,14 @@ A developer who did not write them found each as strict as before, or required b
 
 Its former limit of 0.3 s was part of a bug: it [lost real-time order](cluster-time.md#following-a-jump-without-acknowledging-it) after a longer jump of one raw clock, so a version up to 4.27 s ahead must wait in full.
 The former test would pass if only a version beyond that lead waited briefly. But such a version can also come from a jumped clock, when the session's reports are stale, and the short wait would then acknowledge it too early (reasoned).
+
+## The changes with `5f882b8e`, `9fbf6ea3` and `f1540b05`
+
+An independent tester and a developer who did not write them have read these.
+
+| Test | Result |
+|---|---|
+| `StarvationTest` | Its slow upload now reports progress, as a real one does. A new case requires free keys within a second without progress |
+| `ShardRecoveryTest` | After a late decision, only an inherited vote that blocks a request is resolved within 20 ms. That is the intended change |
+| `BlockedReadTest`, `HeldKeys`, `DiagnosticsCommandTest` | They hold their keys in another way, and assert the same |
+| `GatewayIsolationTest` | It has the limit of 0.3.0 again. Its last check counts the stalled calls, and does not assert that they end |

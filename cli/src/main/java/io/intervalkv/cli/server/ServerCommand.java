@@ -77,13 +77,7 @@ public final class ServerCommand implements Callable<Integer> {
     // The first two pauses under load would otherwise each copy all objects of the startup.
     System.gc();
     NativeMemoryTrimmer.startTrimming(options.createMemoryLimit().limitBytes());
-    NodeServer server =
-        NodeServer.start(
-            config,
-            listenAddress,
-            tls,
-            dataDirectory,
-            new StatusInspector(tls == null ? null : tls.getPath()));
+    NodeServer server = NodeServer.start(config, listenAddress, tls, dataDirectory);
     try (MonitoringServer _ =
         options.monitoringOptions.httpOptions.startServer(
             listenAddress.port(),

@@ -40,7 +40,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -249,40 +248,8 @@ final class DataDirectory implements AutoCloseable {
         throw new StorageIoException("cannot list " + path + ": " + exception, exception);
       }
     }
-    return new DiskBudget(measureSpace(), loopCount, 0).computeNodeBytes(DiskBudget.Use.SPARE)
-        >= dataBytes;
-  }
-
-  DiskSpace measureSpace() {
-    return new DiskSpace(getFreeBytes(), path.toFile().getTotalSpace());
-  }
-
-  /** Returns 0 if a state is a link, or on another file system. The engines must be closed. */
-  long measureStateBytes() {
-    List<Path> databases =
-        listLoopPaths().flatMap(loop -> RocksDbDirectory.listDatabases(loop).stream()).toList();
-    return databases.stream().allMatch(this::isLocalDirectory)
-        ? databases.stream().mapToLong(RocksDbDirectory::measureDatabaseBytes).sum()
-        : 0;
-  }
-
-  private boolean isLocalDirectory(Path other) {
-    try {
-      return !Files.isSymbolicLink(other)
-          && Files.getFileStore(other).equals(Files.getFileStore(path));
-    } catch (IOException exception) {
-      throw new StorageIoException("cannot access " + other + ": " + exception, exception);
-    }
-  }
-
-  /** Keeps the logs and the records. The engines must be closed. */
-  void deleteStates() {
-    listLoopPaths().forEach(RocksDbDirectory::deleteDatabases);
-  }
-
-  private Stream<Path> listLoopPaths() {
-    return IntStream.range(0, countLoopDirectories(path))
-        .mapToObj(loopIndex -> path.resolve(LOOP_PREFIX + loopIndex));
+    DiskSpace space = new DiskSpace(getFreeBytes(), path.toFile().getTotalSpace());
+    return new DiskBudget(space, loopCount, 0).computeNodeBytes(DiskBudget.Use.SPARE) >= dataBytes;
   }
 
   /** Returns the cluster of the node record, unless that has none or is lost. */

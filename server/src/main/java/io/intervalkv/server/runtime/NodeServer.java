@@ -12,7 +12,6 @@ import io.intervalkv.server.node.Node;
 import io.intervalkv.server.node.NodeConfig;
 import io.intervalkv.server.peer.MachineRestoredException;
 import io.intervalkv.server.restart.AdmissionHistories;
-import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.UnknownFormatVersionException;
@@ -46,7 +45,6 @@ public final class NodeServer implements AutoCloseable {
   /** Limits the delay of a node that fails again although the disk passes the probe. */
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(8);
 
-  private static final Duration INSPECTION_INTERVAL = Duration.ofSeconds(10);
   private static final Duration STABLE_RUN_DURATION = Duration.ofMinutes(1);
   private static final long STATE_RESERVE_BYTES = 16 << 20;
 
@@ -55,7 +53,6 @@ public final class NodeServer implements AutoCloseable {
   private final @Nullable TlsDirectory tls;
   private final DataDirectory directory;
   private final DamagedFiles damagedFiles;
-  private final FullDiskRecovery fullDiskRecovery;
   private final AdmissionHistories admissionHistories = new AdmissionHistories();
   private final StopSignal closeSignal = new StopSignal();
   private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
@@ -72,30 +69,17 @@ public final class NodeServer implements AutoCloseable {
       NodeConfig config,
       NodeAddress listenAddress,
       @Nullable TlsDirectory tls,
-      DataDirectory directory,
-      ReplicaInspector inspector) {
+      DataDirectory directory) {
     this.config = config;
     this.listenAddress = listenAddress;
     this.tls = tls;
     this.directory = directory;
     this.damagedFiles = new DamagedFiles(directory);
-    this.fullDiskRecovery =
-        new FullDiskRecovery(
-            directory, inspector, config.tuning().membership().snapshotBytesPerSecond());
   }
 
   /** Starts a node without TLS. */
   public static NodeServer start(NodeConfig config, NodeAddress listenAddress, Path dataDirectory) {
     return start(config, listenAddress, null, dataDirectory);
-  }
-
-  /** Starts a node whose full disk waits for an operator. */
-  public static NodeServer start(
-      NodeConfig config,
-      NodeAddress listenAddress,
-      @Nullable TlsDirectory tls,
-      Path dataDirectory) {
-    return start(config, listenAddress, tls, dataDirectory, ReplicaInspector.NONE);
   }
 
   /**
@@ -111,12 +95,10 @@ public final class NodeServer implements AutoCloseable {
       NodeConfig config,
       NodeAddress listenAddress,
       @Nullable TlsDirectory tls,
-      Path dataDirectory,
-      ReplicaInspector inspector) {
+      Path dataDirectory) {
     try {
       NodeServer server =
-          new NodeServer(
-              config, listenAddress, tls, DataDirectory.lockDirectory(dataDirectory), inspector);
+          new NodeServer(config, listenAddress, tls, DataDirectory.lockDirectory(dataDirectory));
       boolean isStarted = false;
       try {
         server.startFirstRun();
@@ -316,9 +298,7 @@ public final class NodeServer implements AutoCloseable {
   /** Returns false if the server was closed first. */
   private boolean awaitWritableDisk() throws InterruptedException {
     long requiredBytes = computeRequiredBytes();
-    long startNanos = System.nanoTime();
-    long restartNanos = startNanos + restartDelay.toNanos();
-    long inspectionNanos = startNanos + INSPECTION_INTERVAL.toNanos();
+    long restartNanos = System.nanoTime() + restartDelay.toNanos();
     restartDelay = Collections.min(List.of(restartDelay.multipliedBy(2), MAX_RESTART_DELAY));
     boolean isWriteErrorLogged = false;
     try (RefusingListener listener = new RefusingListener(listenAddress, tls, diskError)) {
@@ -331,14 +311,6 @@ public final class NodeServer implements AutoCloseable {
         if (writeError != null && !isWriteErrorLogged) {
           isWriteErrorLogged = true;
           LOGGER.error("The node refuses connections while {}", writeError);
-        }
-        if (writeError != null && System.nanoTime() - inspectionNanos >= 0) {
-          DiskSpace space = directory.measureSpace();
-          if (space.freeBytes() < requiredBytes) {
-            fullDiskRecovery.discardStateIfRepairable(
-                space, Duration.ofNanos(System.nanoTime() - startNanos));
-          }
-          inspectionNanos = System.nanoTime() + INSPECTION_INTERVAL.toNanos();
         }
       } while (!closeSignal.awaitStop(PROBE_INTERVAL));
     }

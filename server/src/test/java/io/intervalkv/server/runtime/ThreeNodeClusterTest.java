@@ -10,7 +10,6 @@ import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.server.formation.NodeRecordFile;
-import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.file.StorageDirectory;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
@@ -27,7 +26,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -40,8 +38,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ThreeNodeClusterTest {
-  private static final long REPAIR_BYTES_PER_SECOND = 1000;
-  private static final long SMALL_DISK_BYTES = 800 << 20;
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
 
   @TempDir private Path directory;
@@ -209,45 +205,6 @@ class ThreeNodeClusterTest {
     waitUntil(this::hasPreferredLeaders);
     cluster.stopNodes(2);
     verifyValues();
-  }
-
-  @Test
-  void deletesTheStateOnAFullDiskOnlyIfItsRepairFitsAndIsDue() throws Exception {
-    commitTransactions(10, 16 << 10);
-    long clusterId = client.getClusterMap().getClusterId();
-    long repairBytes = 10 * REPAIR_BYTES_PER_SECOND;
-    ReplicaInspector inspector =
-        (localMap, nodeId) -> {
-          assertThat(localMap.getClusterId()).isEqualTo(clusterId);
-          assertThat(nodeId).isEqualTo(3);
-          return OptionalLong.of(repairBytes);
-        };
-    cluster.stopNodes(3);
-
-    try (DataDirectory files = DataDirectory.lockDirectory(cluster.getDirectory(3))) {
-      long stateBytes = files.measureStateBytes();
-      // The floor of spare space is three eighths of a small disk.
-      long freeBytes = SMALL_DISK_BYTES * 3 / 8 + repairBytes - stateBytes;
-      runFullDiskRecovery(files, ReplicaInspector.NONE, freeBytes, /* downtimeSeconds= */ 10);
-      runFullDiskRecovery(files, inspector, freeBytes - 1, /* downtimeSeconds= */ 10);
-      runFullDiskRecovery(files, inspector, freeBytes, /* downtimeSeconds= */ 9);
-      assertThat(files.measureStateBytes()).isPositive().isEqualTo(stateBytes);
-
-      runFullDiskRecovery(files, inspector, freeBytes, /* downtimeSeconds= */ 10);
-      assertThat(files.measureStateBytes()).isZero();
-    }
-
-    cluster.startNodes(3);
-    waitUntil(this::hasPreferredLeaders);
-    cluster.stopNodes(2);
-    verifyValues();
-  }
-
-  private static void runFullDiskRecovery(
-      DataDirectory files, ReplicaInspector inspector, long freeBytes, int downtimeSeconds) {
-    new FullDiskRecovery(files, inspector, REPAIR_BYTES_PER_SECOND)
-        .discardStateIfRepairable(
-            new DiskSpace(freeBytes, SMALL_DISK_BYTES), Duration.ofSeconds(downtimeSeconds));
   }
 
   /** Values of 100 bytes are in table files, and those of 16 KiB in blob files. */

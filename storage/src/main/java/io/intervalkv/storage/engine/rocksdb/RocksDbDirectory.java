@@ -7,7 +7,6 @@ import io.intervalkv.storage.engine.PartialReplacement;
 import io.intervalkv.storage.engine.StorageEngine;
 import io.intervalkv.storage.file.CorruptStorageException;
 import io.intervalkv.storage.file.StorageDirectory;
-import io.intervalkv.storage.file.StorageIoException;
 import io.intervalkv.storage.file.local.LocalDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,37 +73,6 @@ public final class RocksDbDirectory implements EngineDirectory {
       LocalDirectory.deleteTree(path.resolve(formatName(number + 1) + CHECKPOINT_SUFFIX));
       RocksDbEngine.deleteTrashFiles(path.resolve(formatName(number)));
     }
-  }
-
-  /** Returns the size of a closed database of {@link #listDatabases}. */
-  public static long measureDatabaseBytes(Path database) {
-    return listRegularFiles(database).stream().mapToLong(file -> file.toFile().length()).sum();
-  }
-
-  /**
-   * Deletes each closed database in the loop directory {@code path} atomically: it first gets the
-   * name of a checkpoint, which {@link #deleteUnusedFiles} also deletes after a crash.
-   */
-  public static void deleteDatabases(Path path) {
-    deleteUnusedFiles(path);
-    for (Path database : listDatabases(path)) {
-      try {
-        Files.move(database, path.resolve(formatName(1) + CHECKPOINT_SUFFIX));
-      } catch (IOException exception) {
-        throw new StorageIoException("cannot rename " + database + ": " + exception, exception);
-      }
-      LocalDirectory.openDirectory(path).syncDirectory();
-      deleteUnusedFiles(path);
-    }
-  }
-
-  /** Returns the databases in the loop directory {@code path}, the oldest first. */
-  public static List<Path> listDatabases(Path path) {
-    return listGenerations(LocalDirectory.openDirectory(path)).stream()
-        .sorted()
-        .map(number -> path.resolve(formatName(number)))
-        .filter(Files::isDirectory)
-        .toList();
   }
 
   /** Returns the damaged databases that a later one has replaced in the loop directory. */
