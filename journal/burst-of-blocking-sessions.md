@@ -50,3 +50,45 @@ One machine has neither 30 groups nor 2,000 sessions. With 90 servers, 25 client
 
 1. While one group is down for 60 s, do under 1% of the requests on healthy shards fail, apart from those for keys that were held at its start?
 2. Does the load recover within 2 s after a burst of three times the peak, a pause of a proxy, a zone's return and a cold start?
+
+One cluster with `fe8b5736`, and every run on it. **Its hosts withheld 100 to 114 of 560 cores,** and up to 60% of a client machine, so no run kept the limits even before its fault. The floor was not measured.
+No process exited by itself. The history of each run with a fault was checked on 5 to 10% of the keys, without a violation.
+
+### One group is down
+
+A sixth of the requests need its 10 shards. The counts are of the whole run, and the load generator shed nothing.
+
+| Run | Outage | Requests on healthy shards | Of these: failed; overloaded; for a key held since the start | All failures a second before the outage |
+|---|---|---|---|---|
+| 150,000/s for 140 s, killed | 78 s | 17.4 million | 374,865; 341,679; 14,411 | 2,600 |
+| 100,000/s for 100 s, paused | 65 s | 8.3 million | 164,742; 154,536; 6,920 | 2,500 |
+| 150,000/s for 95 s, killed | 70 s | 12.0 million | 433,357; 402,517; 13,496 | 2,800 |
+
+The goodput stayed near five sixths of the rate, where `a048fa77` had failed up to 98% of all requests. Held keys failed about 0.1% of the healthy ones.
+But **2.0 to 3.6% failed in all, against an aim of 1%,** nearly all for overload, and 1.8 to 2.5% of all requests already failed before the outage. Those two causes are not separated.
+The runs without `--outage-shards`, below, failed fewer without a fault. That flag adds little work, so it may be the hosts; it was not traced.
+
+The group's return costs more than its absence: for about 10 s, the failures rose by up to three quarters, and the killed runs had about 2,900 unknown outcomes from the outage's last 10 s and the return.
+
+### Bursts
+
+One run at 100,000/s, with a commit p99 of 110 to 200 ms and 0.03% of failures between the events. Each recovery is to that level, and **each misses the aim of 2 s.**
+
+| Event | Meanwhile | Recovery |
+|---|---|---|
+| All proxies pause for 3 s | 120,000 to 142,000 commits/s afterward, and 79,000 failures | 14 s |
+| 450,000/s for 5 s | 190,000 commits/s; the sessions refuse the rest | 12 s |
+| A zone is killed, and restarts after 3 s | The goodput stays, with 0.1% of failures, and about 0.8% after its return | Not within the run's last 43 s: commit p50 65 to 105 ms instead of 35 |
+
+The run had 583 unknown outcomes. A cold start was not run.
+
+### The bound for a machine without CPU time
+
+Six alternating runs of 25 s at 150,000/s, without a fault or a history. Only the clients differ, by `71e7baed`.
+
+| Clients | Commit p99, ms | End-to-end p99, ms | Failures, % | Unknown outcomes |
+|---|---|---|---|---|
+| Without it | 1,196; 174; 215 | 9,503; 1,024; 2,310 | 1.39; 0.07; 0.12 | 2,854; 30; 16 |
+| With it | 147; 183; 220 | 672; 1,204; 2,089 | 0.06; 0.07; 0.85 | 2; 8; 7 |
+
+Each side had one run in which sessions refused 29,000 calls. Only the one without the bound also collapsed. The bound stays.
