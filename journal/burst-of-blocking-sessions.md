@@ -68,7 +68,7 @@ The goodput stayed near five sixths of the rate, where `a048fa77` had failed up 
 But **2.0 to 3.6% failed in all, against an aim of 1%,** nearly all for overload, and 1.8 to 2.5% of all requests already failed before the outage. Those two causes are not separated.
 The runs without `--outage-shards`, below, failed fewer without a fault. That flag adds little work, so it may be the hosts; it was not traced.
 
-The group's return costs more than its absence: for about 10 s, the failures rose by up to three quarters, and the killed runs had about 2,900 unknown outcomes from the outage's last 10 s and the return.
+The group's return costs more than its absence: for about 10 s, the failures rose by up to 90%, and the killed runs had about 2,900 unknown outcomes from the outage's last 10 s and the return.
 
 ### Bursts
 
