@@ -52,3 +52,8 @@ Two runs killed all three nodes of a group under blocking sessions behind a prox
 - During such a partition, a current session has one rejected commit about every 15 s, which `runTransaction` repeats.
 - Before the tree reports a group without a survivor, each leader needs 750 ms from its first undecided vote.
 - Nodes of 0.3.0 neither report nor reject.
+
+## Recorded loads
+
+An independent tester's recorded load on six nodes did not become healthy within 120 s at a load average of 107 on 8 cores, so its record was inconclusive. A repetition of `fe8b5736` on the idle machine,
+with partitions between groups, paused or killed majorities and two empty disks, had 37,731 attempts and no violation. 12.7% were exempt from real-time order. Each round was healthy within a second.
