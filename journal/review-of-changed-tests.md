@@ -184,3 +184,13 @@ An independent tester and a developer who did not write them have read these.
 | `ShardRecoveryTest` | After a late decision, only an inherited vote that blocks a request is resolved within 20 ms. That is the intended change |
 | `BlockedReadTest`, `HeldKeys`, `DiagnosticsCommandTest` | They hold their keys in another way, and assert the same |
 | `GatewayIsolationTest` | It has the limit of 0.3.0 again. Its last check counts the stalled calls, and does not assert that they end |
+
+## The other changes since `38867064`
+
+A reviewer who wrote none of them read 15 classes. Eleven are as strict or stricter.
+
+| Test | Result |
+|---|---|
+| `SimulationTest`, `RollingUpgradeTest` | Two fixed seeds, and the reads long after the finalization, were missing. Both are restored |
+| `ChangeLogTest` | One case left with its product code, since no backup of format 2 has changes |
+| `CallBudgetTest` | It tests the new bound. It does not assert that a released call's place can be taken again |

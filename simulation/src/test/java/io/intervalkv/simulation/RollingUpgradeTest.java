@@ -76,6 +76,12 @@ class RollingUpgradeTest {
 
     assertThat(ToolAccess.getAccess(oldSession).hasUnconfirmedReplyFormat()).isFalse();
     assertThat(ToolAccess.getAccess(oldSession).hasReceivedEarlierFormat()).isTrue();
+    for (int count = 0; count < 2; count++) {
+      cluster.getScheduler().advanceTime(Duration.ofSeconds(5));
+      reads.run();
+    }
+
+    assertThat(ToolAccess.getAccess(oldSession).hasReceivedEarlierFormat()).isTrue();
     assertThat(ToolAccess.getAccess(newSession).hasReceivedEarlierFormat()).isFalse();
   }
 
