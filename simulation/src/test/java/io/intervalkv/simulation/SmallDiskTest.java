@@ -1,0 +1,80 @@
+package io.intervalkv.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.intervalkv.client.ClusterStatus;
+import io.intervalkv.client.PinnedSnapshot;
+import io.intervalkv.client.Transaction;
+import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.storage.engine.DiskSpace;
+import io.intervalkv.storage.engine.KeySpace;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One key is overwritten until its versions exceed the disk of one node. Times are simulated. */
+class SmallDiskTest extends ScriptedClusterFixture {
+  private static final Duration DAY = Duration.ofDays(1);
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(250);
+  private static final int VALUE_BYTES = 256 << 10;
+  private static final long DISK_BYTES = 256L << 20;
+
+  /** The free space of {@link #smallNode} without rows. */
+  private static final long CAPACITY_BYTES = 60L << 20;
+
+  private static final int WRITE_COUNT = (int) (CAPACITY_BYTES / VALUE_BYTES) + 16;
+
+  private final SimulatedNode smallNode = cluster.findLeader(1).orElseThrow();
+  private final byte[] value = new byte[VALUE_BYTES];
+
+  @Test
+  @ExpectedToFail(
+      value = "A replica stores entries until its disk is full",
+      withExceptions = AssertionError.class)
+  void keepsAPinAndCatchesUpAfterItsRelease() {
+    PinnedSnapshot snapshot = cluster.waitForResult(database.pinSnapshotAsync(DAY));
+    overwriteKey(WRITE_COUNT);
+    advanceTime(Duration.ofMinutes(1));
+    assertThat(cluster.waitForResult(snapshot.getAsync(keys.getFirst()))).isEmpty();
+    assertThat(getStatus().getToleratedFailureCount()).isZero();
+
+    cluster.waitForResult(snapshot.releaseAsync());
+    advanceTime(Duration.ofMinutes(2));
+    assertThat(getStatus().isHealthy()).isTrue();
+  }
+
+  private void overwriteKey(int writeCount) {
+    for (int index = 0; index < writeCount; index++) {
+      Arrays.fill(value, (byte) index);
+      Transaction transaction = database.beginTransaction();
+      transaction.put(keys.getFirst(), value.clone());
+      cluster.waitForResult(transaction.commitAsync());
+      advanceTime(WRITE_INTERVAL);
+    }
+  }
+
+  /** Lets the free space follow the rows, and fails where a real disk would return ENOSPC. */
+  private void advanceTime(Duration duration) {
+    for (long step = 0; step < duration.dividedBy(WRITE_INTERVAL); step++) {
+      cluster.getScheduler().advanceTime(WRITE_INTERVAL);
+      long freeBytes = CAPACITY_BYTES - countRowBytes();
+      assertThat(freeBytes).as("the free bytes of %s", smallNode).isPositive();
+      smallNode.getDisk().engines().getFirst().setDiskSpace(new DiskSpace(freeBytes, DISK_BYTES));
+    }
+  }
+
+  private long countRowBytes() {
+    byte[] endKey = new byte[32];
+    Arrays.fill(endKey, (byte) 0xff);
+    return smallNode
+        .getDisk()
+        .engines()
+        .getFirst()
+        .estimateStoredBytes(KeySpace.LARGE_ROWS, new byte[0], endKey);
+  }
+
+  private ClusterStatus getStatus() {
+    return cluster.waitForResult(database.getClusterStatusAsync());
+  }
+}
