@@ -172,7 +172,10 @@ A developer who did not write them found each as strict as before, or required b
 ## The limit of `AcknowledgementDelayTest` stays
 
 Its former limit of 0.3 s was part of a bug: it [lost real-time order](cluster-time.md#following-a-jump-without-acknowledging-it) after a longer jump of one raw clock, so a version up to 4.27 s ahead must wait in full.
-The former test would pass if only a version beyond that lead waited briefly. But such a version can also come from a jumped clock, when the session's reports are stale, and the short wait would then acknowledge it too early (reasoned).
+The former test would pass if only a version beyond that lead waited briefly. But such a version can also come from a jumped clock, when the session's reports are stale, and the short wait would then acknowledge it too early.
+
+A build with that short wait passed all 25 cases of the former test. It failed all six of `waitsForTheVersionOfAJumpedClockIfTheReplyingNodeLags`, whose version is 4 s ahead of the cluster time and 4.5 s ahead of its reply.
+A second threshold between those 4.5 s and the former test's hour could pass both, but would only move the loss to a longer lag.
 
 ## The changes with `5f882b8e`, `9fbf6ea3` and `f1540b05`
 
@@ -183,7 +186,7 @@ An independent tester and a developer who did not write them have read these.
 | `StarvationTest` | Its slow upload now reports progress, as a real one does. A new case requires free keys within a second without progress |
 | `ShardRecoveryTest` | After a late decision, only an inherited vote that blocks a request is resolved within 20 ms. That is the intended change |
 | `BlockedReadTest`, `HeldKeys`, `DiagnosticsCommandTest` | They hold their keys in another way, and assert the same |
-| `GatewayIsolationTest` | It has the limit of 0.3.0 again. Its last check counts the stalled calls, and does not assert that they end |
+| `GatewayIsolationTest` | It has the limit of 0.3.0 again. Its last check counted the stalled calls, as in 0.3.0. It has since been extended: each gets a response, and the gateway becomes idle |
 
 ## The other changes since `38867064`
 
@@ -193,4 +196,4 @@ A reviewer who wrote none of them read 15 classes. Eleven are as strict or stric
 |---|---|
 | `SimulationTest`, `RollingUpgradeTest` | Two fixed seeds, and the reads long after the finalization, were missing. Both are restored |
 | `ChangeLogTest` | One case left with its product code, since no backup of format 2 has changes |
-| `CallBudgetTest` | It tests the new bound. It does not assert that a released call's place can be taken again |
+| `CallBudgetTest` | It tests the new bound. It did not assert that a released call's share can be taken again. That is restored |

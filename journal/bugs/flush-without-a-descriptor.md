@@ -15,3 +15,6 @@ The last one also ended its process.
 
 **Open.** Another independent tester began a shortage while a flush wrote its table. RocksDB reopens the finished table to verify it, so the node restarted, and exited if the shortage still lasted.
 The expected failure `finishesAFlushWhoseTableTakesTheLastDescriptor` shows the same gap without a race: its flush fails to open a blob file. [The exit](restart-without-descriptors.md) is fixed.
+
+**Considered, not built.** Counting failed flushes by their job id would tell them from a failed sync of the manifest, so they could be tolerated. But in the source of an earlier RocksDB, a failed atomic flush only rolls its memtables back,
+and a concurrent one then waits for them. A third flush could install an old memtable of one column family with a new one of another. That risk is worse than the restart.

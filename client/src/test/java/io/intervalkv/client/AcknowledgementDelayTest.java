@@ -65,6 +65,19 @@ class AcknowledgementDelayTest extends ScriptedSessionFixture {
     assertThat(answerCall(kind, HOUR_MICROS - maxDelayMillis * 1000)).isCompleted();
   }
 
+  /** The version then exceeds the maximum lead over the reply's time, although it is valid. */
+  @ParameterizedTest
+  @EnumSource
+  void waitsForTheVersionOfAJumpedClockIfTheReplyingNodeLags(CallKind kind) {
+    long lagMicros = 500_000;
+    cluster.clockOffsetMicrosByNodeId.put(1, -lagMicros);
+    CompletableFuture<?> result = answerCall(kind, lagMicros + Limits.MAX_CLOCK_JUMP_MICROS);
+    loop.advanceMillis(Limits.MAX_CLOCK_JUMP_MICROS / 1000);
+    assertThat(result).isNotDone();
+    loop.advanceMillis(900);
+    assertThat(result).isCompleted();
+  }
+
   @ParameterizedTest
   @EnumSource
   void acknowledgesNothingIfTheSessionClosesDuringTheDelay(CallKind kind) {

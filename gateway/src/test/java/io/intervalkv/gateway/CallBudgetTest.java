@@ -40,6 +40,12 @@ class CallBudgetTest {
     second.releaseReference();
     assertThat(second.tryStall()).isFalse();
     assertThat(budget.getStalledCount()).isZero();
+
+    CallBudget.Account third = openAccount();
+    third.checkAdmitted();
+    assertThat(third.tryStall()).isTrue();
+    openAccount().checkAdmitted();
+    assertThatThrownBy(openAccount()::checkAdmitted).hasMessageContaining("limit of 1 calls");
   }
 
   @Test

@@ -38,13 +38,15 @@ class GatewayIsolationTest {
       List<ShardInfo> unavailableShards = stopTwoNodes(cluster, map);
       var options = TransactionOptions.newBuilder().setTimeoutMs(60_000);
       String unavailableKey = findKey(map, unavailableShards::contains);
+      List<TestGateway.Stream> streams = new ArrayList<>();
       for (int index = 0; index < MAX_CALL_COUNT; index++) {
         var request =
             index == 0
                 ? createCommit(createPut(unavailableKey, "value"))
                 : createRead(unavailableKey);
         options.setSnapshot(index == 1);
-        gateway.openStream().call().write(request.setOptions(options).build());
+        streams.add(gateway.openStream());
+        streams.getLast().call().write(request.setOptions(options).build());
       }
       gateway.waitUntil(budget -> budget.getStalledCount() == MAX_CALL_COUNT);
 
@@ -66,6 +68,11 @@ class GatewayIsolationTest {
       cluster.startNode(0);
       cluster.startNode(1);
       gateway.waitUntil(budget -> budget.getStalledCount() == 0);
+      for (TestGateway.Stream stream : streams) {
+        assertThat(stream.readResponse()).isNotNull();
+        stream.call().halfClose();
+      }
+      gateway.waitUntilIdle();
     }
   }
 
