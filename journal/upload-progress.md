@@ -42,3 +42,13 @@ Clients of 0.3.0 also pass the scripts of the two bugs above, and those of the p
 - Parts have up to 32 KiB. By calculation, recovery therefore waits on links above 0.4 Mbit/s, and an intent lasts above 0.9 Mbit/s.
 - The progress may be that of another transaction of the session, which can extend the hold of a failed commit until the announcement ends.
 - A small transaction behind another one's upload has no announcement, and can be aborted until that upload ends. A new leader on another loop has none either.
+
+## The cost for a hot key
+
+`bench hot-key --seconds 15` on 32 idle cores, in three alternating runs of each build. The figures are commits a second; no run had an abort or a failure. The suspected loss of a quarter did not show.
+
+| Options | `a048fa77` | `5b74fc13` |
+|---|---|---|
+| `--clients 8 --round-trip-ms 2` | 96, 99, 99 | 90, 103, 108 |
+| `--clients 64 --round-trip-ms 2` | 94, 104, 102 | 103, 99, 109 |
+| `--clients 8` | 617, 748, 730 | 621, 691, 741 |

@@ -162,6 +162,9 @@ public final class ShardRouter implements ShardRequester {
         || newMap.getEpoch() <= map.getEpoch()) {
       return;
     }
+    // A session that opened on nodes of format 6 has no seed, which its first grant requires.
+    isOwnerSeedStale |=
+        ownerSeed == OwnedIds.NO_SEED && !newMap.getAccessList().equals(map.getAccessList());
     map = newMap;
     replyFormats.recordMap(map);
     channels.removeStaleChannels(map);
@@ -729,10 +732,9 @@ public final class ShardRouter implements ShardRequester {
           yield true;
         }
         case PERMISSION_DENIED -> {
-          // The id may be that of a former name. Only these requests introduce an id.
-          if (ownerSeed != OwnedIds.NO_SEED
-              && (request.request instanceof Request.Prepare
-                  || request.request instanceof Request.Pin)) {
+          // The id may be that of a former name, or of none. Only these requests introduce an id.
+          if (request.request instanceof Request.Prepare
+              || request.request instanceof Request.Pin) {
             channel.trySend(ClusterMapRefresher.MAP_REQUEST, nowNanos);
           }
           yield false;
