@@ -137,6 +137,7 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Peers: PostgreSQL and FoundationDB](peers.md)
 - [Measurements of earlier builds](earlier-measurements.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
+- [The recorded check at full size](recorded-check-at-full-size.md)
 - [Simulator and history checker](simulation.md)
 - [Which check detects a missing rule](rule-removal.md)
 - [Fuzzing](fuzzing.md)
