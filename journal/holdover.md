@@ -36,7 +36,7 @@ A result is acknowledged below some lower bound, and a later version is at least
 3. It later narrows the interval to its upper end. That needs a committed grant from after all earlier leases, so it happens at most once per lease. A bound in holdover has gained 4 ms for each lease since its grant, and so stays above narrowings of up to 4 ms.
 4. Every other change is a step, and counts in `cluster_time_steps`.
 
-Step 1 does not cover a deposed reference that still steers one way while its successor steers the other. That gap, of at most 700 ppm until the old one steps down, is older than holdover. No seed has shown it.
+Step 1 does not cover a deposed reference that still steers one way while its successor steers the other. That gap, of at most 700 ppm until the old one steps down, is older than holdover. A seed later showed it, and [it is closed](bugs/deposed-reference-drifted.md).
 
 ## What remains
 
@@ -45,7 +45,7 @@ Step 1 does not cover a deposed reference that still steers one way while its su
 | The bounds are 60 ms apart | A group that hears nothing cannot tell correct clocks from ones that drift by 150 ppm, so the wait of a correct answer has no limit. The limit itself is a choice: it covers the periods above, and commits regain their old latency within a minute |
 | A group restarts, and reaches no node with bounds | Its disks and wall clocks are the same after any outage during which the wall clocks were set back by its length |
 | A step while a group is cut off | That group gets the same messages with and without it, and the reference cannot wait for a group that may be dead |
-| A restarted group continues from wall clocks that lead by over 20 ms, and reaches only some nodes | It is a step that nothing counts. A shorter reach was not built: followers adopt the times that this group logs, so each bound in messages and logs would need its origin. A margin of 1 s would make that group misorder its own commits far more often |
+| A restarted group continues from wall clocks that lead by over 20 ms, and reaches only some nodes | It is a step that nothing counts. [Later attempts](bugs/restarted-group-leads.md) at a shorter reach failed: followers adopt the times that this group logs, so each bound in messages and logs would need its origin. A margin of 1 s would make that group misorder its own commits far more often |
 | A narrowing by over 4 ms while a group is cut off | **Not impossible.** The reference could narrow by 4 ms per lease. But synchronized nodes would then wait for 40 s after inheriting 40 ms, also if no node is cut off |
 | Wrong raw clocks | [As before](fresh-snapshots.md#the-order-of-commits) |
 

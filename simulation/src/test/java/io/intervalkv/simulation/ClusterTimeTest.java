@@ -584,6 +584,62 @@ class ClusterTimeTest {
         .isBetween(-100_000L, 0L);
   }
 
+  /** The reference cannot tell this group from one that has stayed down. */
+  @Test
+  @ExpectedToFail(
+      value = "no running node knows the time that the stopped group has logged",
+      withExceptions = AssertionError.class)
+  void startsAboveAStoppedGroupThatContinuedFromLeadingWallClocks() {
+    startCluster(0);
+    List<SimulatedNode> group = listReplicaNodes(findShardId(keys.getLast()));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    group.forEach(node -> node.getMachine().setClockOffsetMicros(8_000_000));
+    group.forEach(SimulatedNode::start);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    long version = commitPut(sessions.getLast(), keys.getLast());
+    group.forEach(SimulatedNode::kill);
+
+    List<SimulatedNode> others =
+        cluster.getNodes().stream().filter(node -> !group.contains(node)).toList();
+    others.forEach(SimulatedNode::start);
+    cluster.waitUntil(
+        "synchronized nodes",
+        () ->
+            others.stream()
+                .allMatch(node -> node.findClusterClock().orElseThrow().getLatestMicros() > 0));
+
+    assertThat(commitPut(sessions.getFirst(), keys.getFirst())).isGreaterThan(version);
+  }
+
+  /** The first group has correct bounds in holdover, and only it hears the restarted group. */
+  @Test
+  @ExpectedToFail(value = "wall clocks end the holdover", withExceptions = AssertionError.class)
+  void keepsOrderInHoldoverBesideARestartedGroupWithLeadingWallClocks() {
+    startCluster(0);
+    Key hostKey =
+        IntStream.rangeClosed(1, 3)
+            .filter(shardId -> listReplicaNodes(shardId).equals(hosts))
+            .mapToObj(shardId -> ScriptedClusterFixture.findKey(sessions.getFirst(), shardId))
+            .findFirst()
+            .orElseThrow();
+    List<SimulatedNode> group = listReplicaNodes(findShardId(keys.getLast()));
+    Partition partition =
+        new Partition(
+            listReplicaMachines(keys.getFirst()), listReplicaMachines(keys.getLast()), true, true);
+    cluster.getNetwork().addPartition(partition);
+    separateNodes(hosts);
+    group.forEach(SimulatedNode::kill);
+    group.forEach(node -> node.getMachine().setClockOffsetMicros(1_000_000));
+    group.forEach(SimulatedNode::start);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(10));
+    cluster.getNetwork().removePartition(partition);
+    cluster.getScheduler().advanceTime(Duration.ofSeconds(8));
+
+    long version = commitPut(sessions.getFirst(), keys.getFirst());
+
+    assertThat(commitPut(sessions.getLast(), hostKey)).isGreaterThan(version);
+  }
+
   @Test
   void servesAfterARestartBetweenTheFirstLeaseAndTheFirstLoggedTime() {
     SimulatedCluster threeNodes =

@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int SEED_COUNT = 120;
@@ -74,31 +73,12 @@ class SimulationTest {
         3301466,
         3303769,
         94_001_841,
-        94_002_325
+        94_002_325,
+        95_004_048,
+        95_008_565
       })
   void passesSeedThatOnceFailed(long seed) {
     assertThat(Simulation.runSeed(seed, null).failure()).isNull();
-  }
-
-  /** See journal/bugs/three-seeds-with-crossed-time-bounds.md. */
-  @Test
-  @ExpectedToFail(value = "Two bounds cross by 17 s", withExceptions = AssertionError.class)
-  void passesSeedWithTimeAheadAfterAStart() {
-    assertThat(Simulation.runSeed(95_007_795, null).failure()).isNull();
-  }
-
-  /** See journal/bugs/three-seeds-with-crossed-time-bounds.md. */
-  @Test
-  @ExpectedToFail(value = "Two bounds cross by 246 ms", withExceptions = AssertionError.class)
-  void passesSeedWithTwoLeasedEpochs() {
-    assertThat(Simulation.runSeed(95_008_565, null).failure()).isNull();
-  }
-
-  /** See journal/bugs/three-seeds-with-crossed-time-bounds.md. */
-  @Test
-  @ExpectedToFail(value = "Two bounds cross by 31 us", withExceptions = AssertionError.class)
-  void passesSeedWithAResumedReference() {
-    assertThat(Simulation.runSeed(95_004_048, null).failure()).isNull();
   }
 
   @Test

@@ -124,6 +124,9 @@ public final class ClusterClock {
   private volatile long epoch;
   private TimeBound wallEstimate = TimeBound.UNKNOWN;
 
+  /** The raw time of the last sample that arrived while this node had no upper bound. */
+  private long unboundedMicros;
+
   /**
    * @param rawClock the nanoseconds of a monotonic clock that no time service adjusts
    */
@@ -283,28 +286,49 @@ public final class ClusterClock {
     long leaseEndMicros =
         queryMicros + sample.leaseMicros() - sample.leaseMicros() / TimeBound.DRIFT_DIVISOR;
     raiseLowerBound(sample.earliestMicros(), nowMicros, /* hasLease= */ nowMicros < leaseEndMicros);
+    if (interval.upper().micros() == 0) {
+      unboundedMicros = nowMicros;
+    }
     if (nowMicros < leaseEndMicros) {
       if (upper.extendAsUpper(nowMicros) < interval.lower().extendAsLower(nowMicros)) {
         // One of two raw clocks is wrong, or a logged time is ahead. Queries carry this lower bound
         // to the reference, which then steps forward.
         interval = Interval.createUnbounded(interval.lower());
+      } else if (hasUnconfirmedLowerBound(sample, nowMicros)) {
+        // Without a lease and an epoch, no reference continues from these bounds.
+        adoptHoldover(sample, 0, new Interval(interval.lower(), upper, nowMicros), nowMicros);
       } else {
         adoptLease(sample, upper, leaseEndMicros, nowMicros);
       }
     } else if (sample.latestMicros() > 0 && !interval.isLeased(nowMicros)) {
-      adoptHoldover(sample, new Interval(interval.lower(), upper, leaseEndMicros), nowMicros);
+      adoptHoldover(
+          sample, sample.epoch(), new Interval(interval.lower(), upper, leaseEndMicros), nowMicros);
     }
     isCurrent |= sample.isCurrent();
+  }
+
+  /**
+   * A node that serves without an epoch may have its lower bound from wall clocks that lead. An
+   * upper bound above it confirms nothing, because a slow query raises that one. So its lease
+   * begins with a sample whose lower bound is as high, or once its queries have had the time to
+   * disprove all leases.
+   */
+  private boolean hasUnconfirmedLowerBound(TimeSample sample, long nowMicros) {
+    return isCurrent
+        && epoch == 0
+        && sample.earliestMicros() < interval.lower().extendAsLower(nowMicros)
+        && nowMicros - unboundedMicros < DisputedGains.DISPUTE_MICROS;
   }
 
   /**
    * Of two upper bounds without a lease, keeps that of the later epoch, which may have begun with a
    * step, and otherwise the lower one. The lower bound must not disprove it.
    */
-  private void adoptHoldover(TimeSample sample, Interval candidate, long nowMicros) {
+  private void adoptHoldover(
+      TimeSample sample, long candidateEpoch, Interval candidate, long nowMicros) {
     boolean isPreferred;
-    if (sample.epoch() != epoch && interval.isInHoldover(nowMicros)) {
-      isPreferred = sample.epoch() > epoch && candidate.isInHoldover(nowMicros);
+    if (candidateEpoch != epoch && interval.isInHoldover(nowMicros)) {
+      isPreferred = candidateEpoch > epoch && candidate.isInHoldover(nowMicros);
     } else {
       isPreferred =
           interval.upper().micros() == 0
@@ -313,7 +337,7 @@ public final class ClusterClock {
     if (isPreferred
         && candidate.upper().extendAsUpper(nowMicros)
             >= interval.lower().extendAsLower(nowMicros)) {
-      epoch = sample.epoch();
+      epoch = candidateEpoch;
       wallOffsetMicros = sample.wallOffsetMicros();
       interval = candidate;
     }

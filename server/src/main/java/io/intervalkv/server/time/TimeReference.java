@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * beforehand that it is not synchronized. A leader without any upper bound starts above a {@link
  * VersionSurvey}. It cannot ask a node that is cut off, so it also starts above the time that the
  * wall clocks and their logged offset imply.
+ *
+ * <p>A deposed reference publishes samples until its lease ends, and its time drifts apart from its
+ * successor's. The successor's bounds cover that drift until a renewal is overdue, and the deposed
+ * one's bounds from then on.
  */
 public final class TimeReference {
   /** The log of the metadata shard. */
@@ -39,6 +43,10 @@ public final class TimeReference {
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long RENEWAL_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+  /** A renewal is overdue this long after the proposal of the last committed grant. */
+  private static final long RENEWAL_TIMEOUT_MICROS =
+      RENEWAL_INTERVAL_MICROS + TimeUnit.MILLISECONDS.toMicros(100);
 
   /** Steering takes 200 ppm of the permitted drift. The rest is for two oscillators. */
   private static final int STEERING_DIVISOR = 5000;
@@ -227,14 +235,17 @@ public final class TimeReference {
     boolean isInHoldover =
         own.latestMicros() > 0 && own.epoch() == leases.epoch() && clock.getHoldoverMicros() > 0;
     if ((isLeased || isInHoldover) && !isStepPending) {
+      long driftMicros =
+          computeMaxDriftMicros(
+              computeOverdueMicros(Math.max(expiryMicros, nowMicros)) - nowMicros);
       if (!isLeased) {
         // The other nodes are in holdover too, and need a sample before these bounds narrow.
         expiryMicros = Math.max(expiryMicros, nowMicros + ClusterClock.LEASE_MICROS);
       }
       wallOffsetMicros = own.wallOffsetMicros();
       // The thread can stall between two clock reads, so each bound uses the read on its safe side.
-      long upperOffsetMicros = own.latestMicros() - nowMicros;
-      long lowerOffsetMicros = own.earliestMicros() - clock.getRawMicros();
+      long upperOffsetMicros = own.latestMicros() + driftMicros - nowMicros;
+      long lowerOffsetMicros = own.earliestMicros() - driftMicros - clock.getRawMicros();
       return createEpoch(upperOffsetMicros, upperOffsetMicros - lowerOffsetMicros, expiryMicros);
     }
     boolean isFirstEpoch = leases.epoch() == 0;
@@ -360,6 +371,20 @@ public final class TimeReference {
     return Math.max(1, wallClocksMicros[(wallClocksMicros.length - 1) / 2]);
   }
 
+  /** Returns the raw time from which the renewal of a lease is overdue. */
+  private static long computeOverdueMicros(long leaseEndMicros) {
+    return leaseEndMicros - ClusterClock.LEASE_MICROS + RENEWAL_TIMEOUT_MICROS;
+  }
+
+  /**
+   * Returns how far the times of two references can drift apart in {@code elapsedMicros}, or 0 if
+   * that is negative. Both steer, and the drift of a {@link TimeBound} covers only one of them.
+   */
+  private static long computeMaxDriftMicros(long elapsedMicros) {
+    long micros = Math.max(0, elapsedMicros);
+    return Math.ceilDiv(micros, TimeBound.DRIFT_DIVISOR) + Math.ceilDiv(micros, STEERING_DIVISOR);
+  }
+
   private void publishSample() {
     long nowMicros = clock.getRawMicros();
     if (epoch == null) {
@@ -377,10 +402,12 @@ public final class TimeReference {
     if (nowMicros >= epoch.leaseEndMicros) {
       return;
     }
+    long driftMicros =
+        computeMaxDriftMicros(nowMicros - computeOverdueMicros(epoch.leaseEndMicros));
     clock.addSample(
         new TimeSample(
-            clusterMicros - epoch.getUncertaintyMicros() - 1,
-            clusterMicros,
+            clusterMicros - epoch.getUncertaintyMicros() - driftMicros - 1,
+            clusterMicros + driftMicros,
             epoch.id,
             epoch.leaseEndMicros - nowMicros,
             wallOffsetMicros,

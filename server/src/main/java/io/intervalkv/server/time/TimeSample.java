@@ -10,7 +10,8 @@ import io.intervalkv.protocol.codec.Encodable;
  * @param earliestMicros a lower bound, or 0 if the node has none
  * @param latestMicros an upper bound, or 0. A step can pass it once {@code leaseMicros} is 0
  * @param epoch identifies a period without a step of the cluster time, and increases; 0 if the node
- *     has had no upper bound since its start or its last long pause
+ *     has had no upper bound since its start or its last long pause, or only one beside a lower
+ *     bound that may stem from wall clocks
  * @param leaseMicros for how much longer no node's lower bound can pass this upper bound
  * @param wallOffsetMicros the median wall clock of the metadata replicas minus the cluster time
  * @param isCurrent whether leaders may serve from {@code earliestMicros}. After a restart or a

@@ -222,6 +222,51 @@ class ClusterClockTest {
     assertThat(clock.getLatestMicros()).isZero();
   }
 
+  /** The query's delay lifts the sample's upper bound above the estimate, which proves nothing. */
+  @Test
+  void takesNoLeaseFromASlowSampleAfterContinuingFromLeadingWallClocks() {
+    continueFromWallClocks(250_000);
+
+    exchangeSample(350_000, 100);
+
+    assertThat(clock.getEarliestMicros()).isGreaterThan(getTrueMicros() + 240_000);
+    assertThat(clock.getLatestMicros()).isZero();
+    assertThat(clock.createSample().leaseMicros()).isZero();
+    assertThat(clock.createSample().epoch()).isZero();
+
+    stepMicros = 500_000;
+    exchangeSample(100, 100);
+    assertThat(getTrueMicros()).isBetween(clock.getEarliestMicros(), clock.getLatestMicros());
+  }
+
+  @Test
+  void takesALeaseAtOnceAfterContinuingFromLaggingWallClocks() {
+    continueFromWallClocks(-20_000);
+
+    exchangeSample(30_000, 100);
+
+    assertThat(getTrueMicros()).isBetween(clock.getEarliestMicros(), clock.getLatestMicros());
+  }
+
+  /** A peer's lower bounds are newer than each sample, so no sample confirms them. */
+  @Test
+  void selectsVersionsFromAnUpperBoundUntilItTakesALeaseWithoutAConfirmation() {
+    continueFromWallClocks(-20_000);
+    long endMicros = elapsedMicros + DisputedGains.DISPUTE_MICROS;
+    while (elapsedMicros < endMicros) {
+      clock.observeLowerBound(getTrueMicros() - 1000);
+      exchangeSample(100, 10_000);
+      assertThat(clock.getLatestMicros()).isZero();
+      assertThat(clock.readTime().versionMicros()).isGreaterThan(getTrueMicros());
+      advanceTime(500_000);
+    }
+
+    clock.observeLowerBound(getTrueMicros() - 1000);
+    exchangeSample(100, 10_000);
+
+    assertThat(getTrueMicros()).isBetween(clock.getEarliestMicros(), clock.getLatestMicros());
+  }
+
   /** This node and its peer are in holdover, and only the peer hears the restarted node. */
   @Test
   @ExpectedToFail(value = "wall clocks end the holdover", withExceptions = AssertionError.class)
@@ -240,6 +285,13 @@ class ClusterClockTest {
     peer.addSample(restarted.createSample(), peer.getRawMicros());
 
     assertThat(clock.readTime().versionMicros()).isGreaterThan(peer.getEarliestMicros());
+  }
+
+  private void continueFromWallClocks(long leadMicros) {
+    clock.setWallEstimate(new TimeBound(getTrueMicros() + leadMicros, clock.getRawMicros()));
+    clock.requestTime();
+    advanceTime(7_000_000);
+    assertThat(clock.isUsable()).isTrue();
   }
 
   private long getTrueMicros() {

@@ -14,8 +14,10 @@ import io.intervalkv.transport.routing.ShardRequester;
 import io.intervalkv.transport.routing.ShardRouter;
 import io.intervalkv.transport.testing.ManualEventLoop;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TimeReferenceTest implements TimeReference.LeaseLog {
@@ -141,8 +143,60 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
     assertThat(clock.getEarliestMicros()).isGreaterThan(SHARD_VERSION);
   }
 
-  /** Its only shard has {@link #SHARD_VERSION}. */
+  /**
+   * The deposed reference publishes samples until its lease ends. The oscillators and the wall
+   * clocks of the two nodes err in opposite directions.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "-1, 0", "1, 900", "-1, 900", "1, 2500", "-1, 2500"})
+  void crossesNoBoundOfADeposedReference(int errorSign, int takeoverDelayMillis) {
+    ManualEventLoop deposedLoop = new ManualEventLoop();
+    ClusterClock deposedClock = createDriftingClock(150 * errorSign);
+    ClusterClock successorClock = createDriftingClock(-150 * errorSign);
+    deposedClock.addSample(
+        new TimeSample(ORIGIN_MICROS, ORIGIN_MICROS, OLD_EPOCH, ClusterClock.LEASE_MICROS, 0, true),
+        0);
+    Runnable advanceOneMilli =
+        () -> {
+          deposedLoop.setWallClockMicros(ORIGIN_MICROS + rawMicros + 500_000L * errorSign);
+          loop.setWallClockMicros(ORIGIN_MICROS + rawMicros - 500_000L * errorSign);
+          advanceMillis(1);
+          deposedLoop.advanceMillis(1);
+          successorClock.getRawMicros();
+        };
+    TimeReference deposed = startReference(deposedLoop, deposedClock);
+    // Its own inherited uncertainty has ended by the seventh grant.
+    while (grantCount < 7) {
+      advanceOneMilli.run();
+      deposed.handleCommit();
+    }
+    leases = LeaseRecord.createForGrant(OLD_EPOCH, 0, successorClock);
+    IntStream.range(0, takeoverDelayMillis).forEach(_ -> advanceOneMilli.run());
+    successorClock.addSample(deposedClock.createSample(), successorClock.getRawMicros());
+
+    TimeReference successor = startReference(loop, successorClock);
+
+    for (int millis = 0; millis < 10_000; millis++) {
+      advanceOneMilli.run();
+      successor.handleCommit();
+      assertThat(successorClock.getLatestMicros())
+          .isGreaterThanOrEqualTo(deposedClock.getEarliestMicros());
+      assertThat(deposedClock.readTime().versionMicros())
+          .isGreaterThanOrEqualTo(successorClock.getEarliestMicros());
+    }
+    assertThat(successorClock.getUncertaintyMicros()).isBetween(1L, 100L);
+  }
+
+  private ClusterClock createDriftingClock(int driftPpm) {
+    return new ClusterClock(() -> rawMicros * 1000 + rawMicros * driftPpm / 1000);
+  }
+
   private TimeReference startReference() {
+    return startReference(loop, clock);
+  }
+
+  /** Its only shard has {@link #SHARD_VERSION}. */
+  private TimeReference startReference(ManualEventLoop nodeLoop, ClusterClock nodeClock) {
     ShardRequester requester =
         new ShardRequester() {
           @Override
@@ -153,7 +207,7 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
           @Override
           public void sendRequest(
               int shardId, Request request, long deadlineNanos, ReplyHandler handler) {
-            loop.execute(() -> handler.handleReply(new Reply.VersionReply(SHARD_VERSION)));
+            nodeLoop.execute(() -> handler.handleReply(new Reply.VersionReply(SHARD_VERSION)));
           }
 
           @Override
@@ -167,7 +221,8 @@ class TimeReferenceTest implements TimeReference.LeaseLog {
             throw new AssertionError("a reference sends only queries");
           }
         };
-    TimeReference reference = new TimeReference(loop, clock, new HostReports(), requester, this);
+    TimeReference reference =
+        new TimeReference(nodeLoop, nodeClock, new HostReports(), requester, this);
     reference.start();
     return reference;
   }
