@@ -8,6 +8,7 @@ import io.intervalkv.client.ChangePage;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.client.FeedCursor;
+import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.tooling.ToolAccess;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -46,7 +47,9 @@ class ReleasedFeedTest {
         Database database = connect()) {
       putRow(database, 9);
       FeedCursor unchainedCursor = verifyChanges(database, storedCursor, 3, 10);
-      assertThatThrownBy(() -> putExpiringRow(database)).hasMessageContaining("upgrade finalize");
+      assertThatThrownBy(() -> putExpiringRow(database))
+          .isNotInstanceOf(OutcomeUnknownException.class)
+          .hasMessageContaining("upgrade finalize");
       assertThatThrownBy(database.getFeeds()::listFeeds).hasMessageContaining("upgrade finalize");
 
       // A finalization is refused until the node has reported its release.

@@ -142,7 +142,7 @@ final class RequestChecker {
     return shard.range().contains(key.getHashPosition());
   }
 
-  Reply.@Nullable Failure checkPrepare(Request.Prepare request) {
+  Reply.@Nullable Failure checkPrepare(Request.Prepare request, long senderMapEpoch) {
     if (request.decisionFunctionVersion() != DecisionFunction.VERSION
         && request.decisionFunctionVersion() != DecisionFunction.DEFERRING_VERSION) {
       return createInvalid(
@@ -156,7 +156,7 @@ final class RequestChecker {
     if (log.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
       return new Reply.Failure(ErrorCode.LOG_BACKLOG, "the shard's log has too many pending bytes");
     }
-    Reply.Failure failure = checkAccesses(request);
+    Reply.Failure failure = checkAccesses(request, senderMapEpoch);
     return failure != null ? failure : checkCreationTime(request.id());
   }
 
@@ -173,7 +173,7 @@ final class RequestChecker {
         : null;
   }
 
-  private Reply.@Nullable Failure checkAccesses(Request.Prepare request) {
+  private Reply.@Nullable Failure checkAccesses(Request.Prepare request, long senderMapEpoch) {
     List<KeyAccess> accesses = request.accesses();
     Set<Key> keys = accesses.size() > 1 ? HashSet.newHashSet(accesses.size()) : null;
     long totalBytes = 0;
@@ -208,8 +208,10 @@ final class RequestChecker {
                 format.checkFeature(
                     "a value with an expiry or a long digest", FormatRange.VERSION_7);
             if (refusal != null) {
-              // A client sends this only with a map of version 7, which this node may still lack.
-              return new Reply.Failure(ErrorCode.NOT_READY, refusal);
+              // Only a later map than this node's can have activated version 7.
+              return senderMapEpoch > loopContext.getClusterMap().getEpoch()
+                  ? new Reply.Failure(ErrorCode.NOT_READY, refusal)
+                  : createInvalid(refusal);
             }
             log.raiseFormatVersion(format.activeVersion());
           }

@@ -253,7 +253,7 @@ final class ShardLeader implements LeaderService {
       case Request.UpdateIntents update ->
           intents.updateIntents(update.ownerId(), update.isRelease());
       case Request.Prepare prepare -> {
-        if (admitRequest(checker.checkPrepare(prepare), responder)) {
+        if (admitRequest(checker.checkPrepare(prepare, responder.getMapEpoch()), responder)) {
           commits.handlePrepare(prepare, responder);
         }
       }
