@@ -1,7 +1,8 @@
-"""A scripted gateway on grpcio, and a relay that loses one message of a real one."""
+"""A scripted gateway on grpcio, and relays to a real one that lose a message or are slow."""
 
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -87,4 +88,32 @@ class LossyRelay:
     def copy_responses(self, gateway, caller):
         with suppress(OSError):
             while (data := gateway.recv(65536)) and not self.has_lost_message:
+                caller.sendall(data)
+
+
+class SlowRelay:
+    """Relays one connection, whose requests pass at `bytes_per_second`."""
+
+    def __init__(self, target_address, bytes_per_second):
+        host, port = target_address.split(":")
+        self.target, self.bytes_per_second = (host, int(port)), bytes_per_second
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+        threading.Thread(target=self.copy_requests, daemon=True).start()
+
+    def copy_requests(self):
+        with self.listener:
+            caller = self.listener.accept()[0]
+        with caller, socket.create_connection(self.target) as gateway, suppress(OSError):
+            threading.Thread(
+                target=self.copy_responses, args=(gateway, caller), daemon=True
+            ).start()
+            while data := caller.recv(8192):
+                gateway.sendall(data)
+                time.sleep(len(data) / self.bytes_per_second)
+            gateway.shutdown(socket.SHUT_RDWR)
+
+    def copy_responses(self, gateway, caller):
+        with suppress(OSError):
+            while data := gateway.recv(65536):
                 caller.sendall(data)

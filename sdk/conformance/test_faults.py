@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import FORMS, TIMEOUT_SECONDS, increment_counter, read_value, wait_until
-from mocks import LossyRelay
+from mocks import LossyRelay, SlowRelay
 
 from intervalkv import IdempotencyKey, Key, OutcomeUnknownError, UnavailableError
 from intervalkv import _gateway_pb2 as pb
@@ -63,6 +63,16 @@ def test_reports_a_lost_commit_response_as_unknown_without_a_gateway(
         isolated.run_idempotent(IdempotencyKey("test", name), lambda _: b"", timeout=0.2)
     assert database.get_outcome(failure.value.transaction_id)
     assert read_value(database, booking.key) == 1
+
+
+def test_commits_blind_writes_over_a_slow_link(open_database, gateway, database, name):
+    """The upload outlasts the timeout of a ping, and the gateway's wait for a first request."""
+    key, value = Key(name), bytes(range(256)) * 5000
+    # A real gateway is slow at first, and the relay accepts only one connection.
+    database.run_transaction(lambda transaction: transaction.put(key, value[::-1]))
+    slow_session = open_database(SlowRelay(gateway.address, 110_000).address)
+    slow_session.run_transaction(lambda transaction: transaction.put(key, value))
+    assert database.run_transaction(lambda transaction: transaction.get(key)) == value
 
 
 def run_in_parallel(function, items):

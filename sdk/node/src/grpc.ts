@@ -9,6 +9,11 @@ export const GATEWAY_TIMEOUT_MS = 2000;
 const CHECK_INTERVAL_MS = 100;
 /** The gateway allows one ping a second. */
 const PING_INTERVAL_MS = 1200;
+/**
+ * A ping waits behind an upload. So each such part of one is followed by empty settings, whose
+ * acknowledgement shows that the gateway is reading.
+ */
+const UPLOAD_PART_BYTES = 32 << 10;
 const WINDOW_BYTES = 32 << 20;
 const PREFIX_BYTES = 5;
 /** PERMISSION_DENIED and UNAUTHENTICATED. A repetition would have the same certificate. */
@@ -73,8 +78,7 @@ export class Call {
       const frame = Buffer.allocUnsafe(PREFIX_BYTES + message.length);
       frame.writeUInt32BE(message.length, frame.writeUInt8(0));
       frame.set(message, PREFIX_BYTES);
-      if (isLast) this.#stream.end(frame);
-      else this.#stream.write(frame);
+      this.#writeParts(frame, isLast);
     }
     if (this.#messages.length === 0 && !this.#error) {
       await new Promise<void>((resolve) => {
@@ -94,6 +98,22 @@ export class Call {
     this.#stream.destroy();
     this.#onEnd();
     this.#wakeCaller?.();
+  }
+
+  /** The gateway answers only a whole request or ends the stream, so no other request overtakes. */
+  #writeParts(bytes: Buffer, isLast: boolean): void {
+    if (bytes.length > UPLOAD_PART_BYTES) {
+      this.#stream.write(bytes.subarray(0, UPLOAD_PART_BYTES), (error) => {
+        const { session } = this.#stream;
+        if (error || !session || session.destroyed || !this.#stream.writable) return;
+        session.settings({});
+        this.#writeParts(bytes.subarray(UPLOAD_PART_BYTES), isLast);
+      });
+    } else if (isLast) {
+      this.#stream.end(bytes);
+    } else {
+      this.#stream.write(bytes);
+    }
   }
 
   #handleData(chunk: Buffer): void {
@@ -138,12 +158,15 @@ export class Connection {
 
   constructor(address: string, secureContext: SecureContext | undefined, onClose: () => void) {
     this.#address = address;
-    const session = http2.connect(`${secureContext ? 'https' : 'http'}://${address}`, {
+    const options = {
       secureContext,
+      // Flow control bounds the parts of uploads in flight. The default of 10 would end the session.
+      maxOutstandingSettings: 1 << 20,
       // The default of 10 MB would refuse further streams during a large write.
       maxSessionMemory: 1 << 20,
       settings: { enablePush: false, initialWindowSize: WINDOW_BYTES, maxFrameSize: 1 << 20 },
-    });
+    };
+    const session = http2.connect(`${secureContext ? 'https' : 'http'}://${address}`, options);
     this.#session = session;
     session.unref();
     session.on('connect', () => session.destroyed || session.setLocalWindowSize(WINDOW_BYTES));

@@ -7,6 +7,8 @@ import { type Call, CallError, MAX_MESSAGE_BYTES } from './grpc.js';
 
 /** Lets the gateway time out first, because its error names the cause. */
 const DEADLINE_MARGIN_MS = 1000;
+/** The stream's timeout applies only after its first request, so a larger one follows an empty one. */
+const MAX_FIRST_REQUEST_BYTES = 128 << 10;
 
 /** Unwinds a body, because the gateway has begun another attempt on the same stream. */
 export class AttemptAborted extends Error {}
@@ -118,6 +120,11 @@ export class Stream {
     if (message.length > MAX_MESSAGE_BYTES) {
       const reason = `the request has ${message.length} bytes, above ${MAX_MESSAGE_BYTES}`;
       throw new DatabaseError('LIMIT_EXCEEDED', reason);
+    }
+    if (isFirst && message.length > MAX_FIRST_REQUEST_BYTES && request.writes?.length) {
+      this.#checkResponse(await this.#exchangeMessages({}));
+      const { options: _options, ...laterRequest } = request;
+      return this.#exchangeMessages(laterRequest);
     }
     try {
       const deadline = this.#deadline + DEADLINE_MARGIN_MS;

@@ -20,6 +20,9 @@ CHECK_INTERVAL_SECONDS = 0.1
 GATEWAY_TIMEOUT_SECONDS = 2
 # The gateway allows one ping a second.
 _PING_INTERVAL_SECONDS = 1.2
+# A ping waits behind an upload. So each such part of one is followed by empty settings, whose
+# acknowledgement shows that the gateway is reading.
+_UPLOAD_PART_BYTES = 32 << 10
 
 _PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 _DATA, _HEADERS, _RST_STREAM, _SETTINGS, _PING, _GOAWAY, _WINDOW_UPDATE = 0, 1, 3, 4, 6, 7, 8
@@ -80,6 +83,7 @@ class Connection(ABC):
         self._max_frame_bytes = _DEFAULT_FRAME_BYTES
         self._send_window = self._initial_send_window = _DEFAULT_WINDOW_BYTES
         self._unacknowledged_count = 0
+        self._upload_part_bytes = 0
         self._input = bytearray()
         self._header_decoder = hpack.Decoder()
         self._header_block = bytearray()
@@ -293,6 +297,10 @@ class Connection(ABC):
             del unsent[:size]
             self._send_window -= size
             call.send_window -= size
+            self._upload_part_bytes += size
+            if unsent and self._upload_part_bytes >= _UPLOAD_PART_BYTES:
+                self._upload_part_bytes = 0
+                self._add_frame(_SETTINGS, 0, 0, b"")
 
     def _reset_call(self, call: Call, reason: str, status: str = "") -> None:
         """Also closes the sending half of the stream, which counts against the server's limit."""

@@ -20,6 +20,8 @@ from intervalkv._grpc import MAX_MESSAGE_BYTES, Call, CallError, Connection
 CERTIFICATE_REFUSALS = ("7", "16")
 # Lets the gateway time out first, because its error names the cause.
 _DEADLINE_MARGIN_SECONDS = 1
+# The stream's timeout applies only after its first request, so a larger one follows an empty one.
+_MAX_FIRST_REQUEST_BYTES = 128 << 10
 # The gateway reports an invalid idempotency key without `settled`, because it can never commit.
 _INVALID_KEY_CODES = (pb.Error.INVALID_REQUEST, pb.Error.LIMIT_EXCEEDED)
 
@@ -78,6 +80,12 @@ class Stream:
                 # Its task was cancelled. The response may be a retry, which changes `retry_count`.
                 self._check_response(await self._exchange_messages(None))
             message = self._encode_request(request)
+            is_large = len(message) > _MAX_FIRST_REQUEST_BYTES and len(request.writes) > 0
+            if self._open_call is None and is_large:
+                first_message = self._encode_request(pb.TransactRequest())
+                self._check_response(await self._exchange_messages(first_message))
+                request.ClearField("options")
+                message = self._encode_request(request)
             return self._check_response(await self._exchange_messages(message))
         except BaseException as failure:
             self.last_failure = failure
