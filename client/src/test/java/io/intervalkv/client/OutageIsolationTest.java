@@ -117,6 +117,64 @@ class OutageIsolationTest extends ScriptedSessionFixture {
     assertThat(getResult(call)).isEqualTo(2);
   }
 
+  /** The calls wait for the outage in each order, and so do the calls that complete with them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"together", "claim-first", "read-first", "scan"})
+  void releasesTheIntentOfAHealthyShardWhileItsReadsWaitForAnOutage(String order) {
+    answerReadsOf(1);
+    assertThat(database.beginTransaction().getAsync(KEY_2)).isNotDone();
+    loop.advanceMillis(2000);
+    cluster.calls.clear();
+    Transaction transaction = database.beginTransaction();
+
+    CompletableFuture<?> read =
+        switch (order) {
+          case "together" -> transaction.getAllForUpdateAsync(List.of(KEY_1, KEY_2));
+          case "claim-first" ->
+              transaction
+                  .getForUpdateAsync(KEY_1)
+                  .thenCompose(value -> transaction.getAsync(KEY_2));
+          case "read-first" ->
+              CompletableFuture.allOf(
+                  transaction.getAsync(KEY_2), transaction.getForUpdateAsync(KEY_1));
+          default ->
+              transaction
+                  .getForUpdateAsync(KEY_1)
+                  .thenCompose(value -> transaction.scanAsync(ScanQuery.of(KEY_2)));
+        };
+    loop.advanceMillis(5);
+
+    assertThat(read).isNotDone();
+    assertThat(cluster.getCalls(Request.UpdateIntents.class))
+        .singleElement()
+        .matches(call -> call.getShardId() == 1)
+        .matches(call -> ((Request.UpdateIntents) call.getRequest()).isRelease());
+  }
+
+  @Test
+  void releasesAnIntentBesideAnOutageOnlyAfterItsGrantAndThenCommits() {
+    answerReadsOf(1);
+    assertThat(database.beginTransaction().getAsync(KEY_2)).isNotDone();
+    loop.advanceMillis(2000);
+    cluster.calls.clear();
+    answerReadsOf();
+    Transaction transaction = database.beginTransaction();
+    var read = transaction.getAllForUpdateAsync(List.of(KEY_1, KEY_2));
+    loop.advanceMillis(10);
+    assertThat(cluster.getCalls(Request.UpdateIntents.class)).isEmpty();
+
+    takeCall(Request.Read.class, 1).sendReply(ABSENT);
+    takeCall(Request.UpdateIntents.class, 1);
+
+    answerReadsOf(1, 2);
+    loop.advanceMillis(1500);
+    assertThat(read).isCompleted();
+    var commit = commitPuts(transaction, KEY_1, KEY_2);
+    answerState(Prepare.class, 1, createVote(5));
+    answerState(Prepare.class, 2, createVote(5));
+    assertThat(getResult(commit)).isInstanceOf(CommitResult.Committed.class);
+  }
+
   @Test
   void keepsAKnownOutageIfTheTimeQueryGoesToItsShard() {
     answerReadsOf(1);

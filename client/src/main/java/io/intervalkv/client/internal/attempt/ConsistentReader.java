@@ -228,6 +228,10 @@ public final class ConsistentReader {
         return;
       }
     }
+    // Otherwise each such attempt would delay the other users of its keys by a whole lease.
+    if (scope.isWaitingOnlyForOutage()) {
+      intents.releaseAvailableShards();
+    }
   }
 
   /**
@@ -520,12 +524,29 @@ public final class ConsistentReader {
   }
 
   private final class Scope extends ReadScope {
+    /** The requests that were sent to unavailable shards, and the shard of the last one. */
+    private int outageRequestCount;
+
+    private int unavailableShardId;
+
     Scope(long deadlineNanos, TransactionOptions options) {
       super(ConsistentReader.this.session, deadlineNanos, options);
     }
 
+    /** Returns whether each pending request was sent into an outage that still lasts. */
+    boolean isWaitingOnlyForOutage() {
+      if (outageRequestCount > 0 && !session.getRouter().isShardUnavailable(unavailableShardId)) {
+        outageRequestCount = 0;
+      }
+      return hasPendingRequests() && getPendingRequestCount() <= outageRequestCount;
+    }
+
     @Override
     protected void routeRequest(int shardId, Request request, ShardRequester.ReplyHandler handler) {
+      if (session.getRouter().isShardUnavailable(shardId)) {
+        outageRequestCount++;
+        unavailableShardId = shardId;
+      }
       requestIds.add(
           session
               .getRouter()

@@ -374,6 +374,18 @@ public final class IntentSet {
     }
   }
 
+  /** Releases the intents of the available shards, to which no claim may be in flight. */
+  void releaseAvailableShards() {
+    for (int shardId = shardIds.nextSetBit(0);
+        shardId >= 0;
+        shardId = shardIds.nextSetBit(shardId + 1)) {
+      if (!session.getRouter().isShardUnavailable(shardId)) {
+        session.getRouter().sendOneWay(shardId, new Request.UpdateIntents(ownerId, true));
+        shardIds.clear(shardId);
+      }
+    }
+  }
+
   /** Records that a shard has voted, which has released its intents. */
   public void recordVote(int shardId) {
     shardIds.clear(shardId);

@@ -64,6 +64,10 @@ public abstract class ReadScope {
     return pendingRequestCount > 0;
   }
 
+  protected final int getPendingRequestCount() {
+    return pendingRequestCount;
+  }
+
   public final void cancelRequests() {
     isCancelled = true;
     wait.endWait();
