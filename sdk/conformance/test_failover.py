@@ -2,6 +2,7 @@
 
 import time
 from contextlib import suppress
+from functools import partial
 
 import grpc
 import pytest
@@ -159,6 +160,29 @@ def test_reports_an_exception_of_an_idempotent_body_only_once_it_is_settled(open
         with pytest.raises(KeyError):
             open_database(mock.address).run_idempotent(IdempotencyKey("test", "name"), fail)
         assert responses == []
+
+
+def test_passes_only_a_known_fence_that_a_gateway_names_by_its_receipt(open_database):
+    """A gateway of 0.3.0 has no field `fence`. Each response of the stream has the receipt."""
+    key = IdempotencyKey("test", "name")
+    retry_counts = []
+
+    def answer_request(receipt, request, _):
+        retry_counts.append(request.retry_count)
+        # The second retry is that of a conflict.
+        result = {"retry": {}} if request.retry_count < 2 else {"committed": {}}
+        return result | {"session_token": f"{'0' * 16}-{'0' * 16}{receipt}"}
+
+    with MockGateway() as mock:
+        database = open_database(mock.address)
+        for receipt in ("-f" + "1" * 16, "-f" + "2" * 16):
+            mock.answer_request = partial(answer_request, receipt)
+            retry_counts.clear()
+            with pytest.raises(OutcomeUnknownError, match="possibly after this one began"):
+                database.run_idempotent(key, lambda _: b"")
+            assert retry_counts == [0]
+            database.run_idempotent(key, lambda _: b"")
+            assert retry_counts == [0, 0, 1, 2]
 
 
 def test_commits_nothing_after_a_failed_read_that_the_body_swallows(open_database):

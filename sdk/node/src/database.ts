@@ -1,7 +1,7 @@
 // The retry loop, and the resolution of unknown outcomes.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { DatabaseError, decodeError, describeError, type ErrorCode } from './errors.js';
-import { FenceCheck, type KnownFences } from './fences.js';
+import { FenceCheck, type KnownFences, TOKEN_LENGTH } from './fences.js';
 import { GatewayPool } from './gateways.js';
 import * as proto from './generated/gateway.js';
 import { CallError } from './grpc.js';
@@ -20,7 +20,6 @@ import {
   type IdempotentResult,
 } from './types.js';
 
-const TOKEN_LENGTH = 33;
 const MAX_TIMEOUT_MS = 120_000;
 const MAX_BACKOFF_MS = 50;
 const FEED_POLL_INTERVAL_MS = 100;

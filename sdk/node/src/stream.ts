@@ -68,11 +68,11 @@ export class Stream {
   }
 
   #checkResponse(response: proto.TransactResponse): proto.TransactResponse {
-    const { rows, retry, committed, rolledBack, error, fence } = response;
+    const { rows, retry, committed, rolledBack, error } = response;
     this.transactionId = response.transactionId ?? '';
     // Other responses may echo a token of the caller that the cluster has not accepted.
     if (rows || committed) this.#observeToken(response.sessionToken);
-    if (fence && this.fenceCheck?.recordFence(fence) === false && retry) {
+    if (this.fenceCheck?.checkResponse(response, this.#retryCount) === false && retry) {
       // A rollback would write a fence, which would stop the next repetition too.
       this.close();
       this.hasEnded = true;

@@ -20,7 +20,7 @@ from intervalkv._errors import (
     UnavailableError,
     decode_error,
 )
-from intervalkv._fences import FenceCheck, KnownFences
+from intervalkv._fences import TOKEN_LENGTH, FenceCheck, KnownFences
 from intervalkv._gateways import GatewayPool, Runtime
 from intervalkv._grpc import CallError
 from intervalkv._stream import (
@@ -47,7 +47,6 @@ T = TypeVar("T")
 Response = TypeVar("Response", pb.GetOutcomeResponse, pb.ReadChangesResponse)
 Body = Callable[[AsyncTransaction], Awaitable[T]]
 
-_TOKEN_LENGTH = 33
 _MAX_TIMEOUT_SECONDS = 120
 _MAX_BACKOFF_SECONDS = 0.05
 _FEED_POLL_INTERVAL_SECONDS = 0.1
@@ -270,7 +269,7 @@ class AsyncDatabase:
     def _observe_token(self, token: str) -> None:
         # The suffix names a fence, which it would let the running calls pass.
         with self._token_lock:
-            self._session_token = max(self._session_token, token[:_TOKEN_LENGTH])
+            self._session_token = max(self._session_token, token[:TOKEN_LENGTH])
 
     def _start_call(self, timeout: float | None) -> float:
         """Returns the deadline of a new call."""

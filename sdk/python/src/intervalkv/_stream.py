@@ -99,8 +99,8 @@ class Stream:
 
     def _check_response(self, response: pb.TransactResponse) -> pb.TransactResponse:
         self.transaction_id = response.transaction_id
-        if self.fence_check and response.HasField("fence"):
-            is_earlier = self.fence_check.record_fence(response.fence)
+        if self.fence_check:
+            is_earlier = self.fence_check.check_response(response, self._retry_count)
             if not is_earlier and response.HasField("retry"):
                 # A rollback would write a fence, which would stop the next repetition too.
                 self.close()
