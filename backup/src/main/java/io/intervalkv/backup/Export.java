@@ -75,13 +75,13 @@ public final class Export {
       if (workDirectory.hasCheckpoint()) {
         SnapshotToken token = SnapshotToken.parse(workDirectory.readCheckpoint().snapshotToken());
         SnapshotPins.releasePin(connector, token, log);
-        Files.deleteIfExists(workDirectory.getRowFile());
-        workDirectory.deleteCheckpoint();
       } else {
         workDirectory
             .readRequestedPin()
             .ifPresent(pin -> SnapshotPins.releasePin(connector, pin.createReleaseToken(), log));
       }
+      Files.deleteIfExists(workDirectory.getRowFile());
+      workDirectory.deleteCheckpoint();
     }
   }
 

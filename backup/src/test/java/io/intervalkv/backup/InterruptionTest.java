@@ -73,6 +73,17 @@ class InterruptionTest {
     }
   }
 
+  /** An export of a backup writes no checkpoint. */
+  @Test
+  void abandonsTheRowsOfAnExportWithoutACheckpoint() throws Exception {
+    Path workDirectory = Files.createDirectory(directory.resolve("rows.incomplete"));
+    Files.writeString(workDirectory.resolve("rows.partial"), "{}\n");
+
+    Export.abandonExport(() -> database, directory.resolve("rows"), _ -> {});
+
+    assertThat(workDirectory).doesNotExist();
+  }
+
   /** The session learns of the finalization only after its first pages. */
   @Test
   void storesNoRowThatMayLackItsExpiryTime() {
