@@ -147,4 +147,5 @@ of their time; [the manual](../README.md#documentation) describes the present. [
 - [Running the tests in parallel](test-parallelism.md)
 - [A CI that does not fail by chance](ci-schedule.md)
 - [Independent tests before 0.4.0](tests-before-0.4.0.md)
+- [The testers' scripts on one quiet machine](reproduction-runs.md)
 - [Repetitions of the tests with real threads, sockets or processes](test-repetitions.md)

@@ -20,8 +20,9 @@ import io.netty.channel.socket.nio.NioDomainSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
-import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.net.SocketAddress;
+import java.net.SocketException;
 import java.net.UnixDomainSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -125,9 +126,13 @@ public final class Sockets {
   }
 
   static String describeError(Throwable error) {
-    // Netty wraps a ConnectException to append the address, which the callers report themselves.
-    if (error instanceof ConnectException && error.getCause() instanceof ConnectException cause) {
+    // Netty wraps a SocketException to append the address, which the callers report themselves.
+    if (error instanceof SocketException && error.getCause() instanceof SocketException cause) {
       return describeError(cause);
+    }
+    // The epoll transport creates this exception without a message.
+    if (error instanceof NoRouteToHostException && error.getMessage() == null) {
+      return "No route to host";
     }
     String message =
         Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
