@@ -42,3 +42,17 @@ At `--snapshot-mib-per-second 1`, neither the repair nor the third member's catc
 A simulation of that case, with 22 shards at 128 KiB/s, found no stall. The only complete member sent 24 MiB of rows and 24 MiB of entries in 180 s, which is its loop's limit of twice the rate.
 154 steps timed out while they waited for their turn, but no row was sent twice. So 400 s allow at most 800 MiB for both, and 100 MiB on a busy loop. The real run's bytes were not recorded, and it was not repeated.
 In a second run with 0.73 million, all nodes restarted with the default rate, and were healthy within a minute, with equal replicas.
+
+## Ten times the memory, with the largest rows
+
+One run of `5b74fc13` on one machine, whose 8 cores were several times oversubscribed. Three nodes with `--memory-mib 1024`, one loop and 24 shards held 2,560 rows, each with a key of 4 KiB and an incompressible value of 4 MiB.
+After the load, a feed and a pin began. Node 3 then restarted with an empty disk, while a fourth node joined with a disk of 25 MiB/s, and a tenth of the rows were overwritten.
+
+| Check | Result |
+|---|---|
+| Exits, and failed writes | None |
+| Peak resident memory | 741 to 780 MiB |
+| The repair of 24 replicas and the move of 12 | Ended after 507 s |
+| The pin, a new snapshot and the feed | Every row was right, and the replicas were equal |
+
+The others had `--avoid-leadership`, so that node 1 would lead all shards. It did after the repair, but led none, 14 and 19 of 25 at other samples; the reason was not traced. So the repair did not run beside one leader of all shards.

@@ -10,6 +10,8 @@
 Pings between the parts would exceed the gateway's limit of one a second. A timeout from an assumed rate would detect a paused gateway late, and still fail on a slower link.
 Node.js needs `maxOutstandingSettings`, which its source and tests have, but not its manual.
 
+**The first fix was incomplete,** as that tester showed on a shaped link. Blocking Python did not read while its write was blocked, and so missed the acknowledgements. The buffers of the loopback had hidden that, so the test now shrinks them.
+
 **Cost.** One more round trip for a large first request. By calculation, links below 0.1 Mbit/s still fail.
 
 **Test:** `test_commits_blind_writes_over_a_slow_link`.

@@ -98,6 +98,7 @@ class SlowRelay:
         host, port = target_address.split(":")
         self.target, self.bytes_per_second = (host, int(port)), bytes_per_second
         self.listener = socket.create_server(("127.0.0.1", 0))
+        self.listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32 << 10)
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         threading.Thread(target=self.copy_requests, daemon=True).start()
 

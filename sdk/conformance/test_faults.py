@@ -3,6 +3,7 @@
 import itertools
 import json
 import signal
+import socket
 import threading
 import time
 from collections import Counter
@@ -65,11 +66,20 @@ def test_reports_a_lost_commit_response_as_unknown_without_a_gateway(
     assert read_value(database, booking.key) == 1
 
 
-def test_commits_blind_writes_over_a_slow_link(open_database, gateway, database, name):
+def test_commits_blind_writes_over_a_slow_link(open_database, gateway, database, name, monkeypatch):
     """The upload outlasts the timeout of a ping, and the gateway's wait for a first request."""
     key, value = Key(name), bytes(range(256)) * 5000
     # A real gateway is slow at first, and the relay accepts only one connection.
     database.run_transaction(lambda transaction: transaction.put(key, value[::-1]))
+    create_connection = socket.create_connection
+
+    def connect_with_small_buffer(*arguments):
+        """On a real link, unlike the loopback, the upload blocks in the socket."""
+        connection = create_connection(*arguments)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 32 << 10)
+        return connection
+
+    monkeypatch.setattr(socket, "create_connection", connect_with_small_buffer)
     slow_session = open_database(SlowRelay(gateway.address, 110_000).address)
     slow_session.run_transaction(lambda transaction: transaction.put(key, value))
     assert database.run_transaction(lambda transaction: transaction.get(key)) == value

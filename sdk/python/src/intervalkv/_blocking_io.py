@@ -210,12 +210,13 @@ class _BlockingConnection(Connection):
         output = memoryview(self._take_output())
         while output and self._socket is not None:
             try:
-                output = output[self._socket.send(output) :]
+                output = output[self._socket.send(output) :] or memoryview(self._take_output())
             except _RETRY_ERRORS:
                 with _Selector() as selector:
                     selector.register(self._socket, selectors.EVENT_WRITE)
                     selector.select(CHECK_INTERVAL_SECONDS)
-                self._check_timeouts()
+                # The input shows the progress of an upload, and can add output.
+                self._receive_input(0)
 
     def _receive_input(self, timeout: float) -> None:
         if self._socket is not None and self._selector.select(timeout):
