@@ -72,6 +72,7 @@ final class LoopRuntime
   private final HostedReplicas hostedReplicas;
   private final List<ReplicaDriver> replicas;
   private final HealthReporter healthReporter;
+  private final NodeReporter nodeReporter;
 
   private final MajorityMonitor majorityMonitor;
   private final DamageMonitor damageMonitor;
@@ -145,6 +146,7 @@ final class LoopRuntime
     this.replicas = hostedReplicas.getReplicas();
     this.healthReporter =
         new HealthReporter(this, replicas, tuning.membership().rebuildDelay(), node::isReachable);
+    this.nodeReporter = new NodeReporter(this, this::collectNodeStatus);
     this.majorityMonitor = new MajorityMonitor(this, replicas);
     this.diskSpaceMonitor =
         new DiskSpaceMonitor(
@@ -172,8 +174,9 @@ final class LoopRuntime
     peerMonitor.getTickTimer().recordActivity();
   }
 
-  void updateRouter(ClusterMap newMap) {
-    router.updateClusterMap(newMap);
+  void updateRouter(ClusterMap refusedMap) {
+    router.updateClusterMap(refusedMap);
+    nodeReporter.recordRefusedMap(refusedMap);
   }
 
   /**
@@ -186,7 +189,7 @@ final class LoopRuntime
     diskSpaceMonitor.measureDisk();
     storage.measureReplicas(loop);
     if (Endpoints.getLoopIndex(endpoint) == 0) {
-      new NodeReporter(this, this::collectNodeStatus).scheduleReport();
+      nodeReporter.scheduleReport();
     }
   }
 
