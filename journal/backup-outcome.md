@@ -56,7 +56,20 @@ Hence the single request, with the SDK's retries disabled for it. An HTTP proxy 
 
 `BackupRaceTest` also delivers copies of all other requests at random steps of up to three backups and two abandonments. It passed 1,000 seeds, and without the prefix it fails with the second.
 
-Until the finalization, backups keep format 2, because a rollback to 0.3.0 must be able to restore them. They keep the check of 0.5 s, and the first two rows of the table. No naming is both unique and readable by that release.
+Until the finalization, backups keep format 2, because a rollback to 0.3.0 must be able to restore them. They keep the check of 0.5 s, and the first two rows of the table. No naming is both unique and readable by that release:
+
+1. Release 0.3.0 computes each segment's name from its file index and offset, and its manifest has no names. It demands the first segment of each file, also of an empty one. So each backup that it can read has `rows-00000.bin`, and leading empty files cannot move a backup to unused names.
+2. Its manual says that `--abandon` deletes the files, and its refusal of an incomplete backup recommends that before a new one. So a deletion of that name is sent, and the location is used again.
+3. A deletion without a reply can take effect at any later time, after the last process has ended. No check of a later backup can see it coming, and no process is left to repair it.
+
+So a fix must give up 1 or 2, or depend on the server. None of these was built:
+
+| Option | Why not |
+|---|---|
+| A marker precedes the deletions, and stays unless each was answered at once. A later backup beside it uses format 3, or is refused | It closes the case. But after each interrupted `--abandon`, which is far more common, a rollback could not restore that location's backup, or it would take none |
+| `If-Match` on the deletion | It needs a server that honors the header, and does not cover an `--abandon` of 0.3.0 |
+
+The damage is never silent: a restore and a verification report the missing segment.
 
 ## The bucket
 
