@@ -18,7 +18,7 @@ Only the last one was built.
 | The returning member deletes its replica, and joins as an empty one | It forgets its vote and its admission. Beside one more failure, the shard would stop although that member has lost nothing of the new history |
 | **The number is the high bits of the term** | It is replicated with each entry, and every existing comparison checks it. No encoding changes |
 
-A term has 32 bits of wall-clock seconds, 11 random bits and 20 bits that count elections. The first two parts are the history number; it is 0 until the first confirmation.
+A term has 32 bits of wall-clock seconds, 11 random bits and 20 bits that count elections. The first two parts are the history number; it is 0 until the first confirmation. Its lowest two bits are its [kind](#two-elections).
 
 ## Rules
 
@@ -36,6 +36,7 @@ A term has 32 bits of wall-clock seconds, 11 random bits and 20 bits that count 
 | A leader whose membership is behind the map [repeats the move](bugs/confirmation-discards-completed-move.md) | The map outlives a discarded log on the other nodes |
 | A node refuses a map that undoes the moves of one of its shards, and the leader corrects it | See [below](#discarded-moves) |
 | A member that knows of a commit in a history supports no log of an earlier one, and passes that on with the term | See [below](#the-earlier-history-has-a-majority) |
+| A confirmed history serves only after a second election, with a higher number | See [below](#two-elections) |
 | The map's epoch rises to the metadata shard's history number | Nodes adopt the highest epoch, so a returning node would spread a discarded map. The time's epochs are random, and needed nothing |
 
 Feed cursors keep their [chained checksum](change-feed.md). It expires only a cursor that has read a lost change; a history number would expire all after each truthful confirmation.
@@ -63,7 +64,7 @@ These options were compared by reasoning.
 | If another node has a voter's address or id, the map only raises its generation, and only for a minority | The leader then moves that replica back. A majority would be deleted |
 
 It needs format 7, and runs only if that shard or the metadata shard was ever confirmed. After a restart of all nodes, a shard whose third voter is the rolled-back disk needs its own, truthful confirmation before it can report.
-An independent tester showed that `status` and `confirm-disk` cannot name such a voter if only the discarded map has its node. That is open.
+A waiting node that only the discarded map has [restores itself](bugs/added-node-could-not-be-confirmed.md), so that an operator can name it.
 A node that the report restores may already have exited as a removed one; it must join again.
 
 ## The earlier history has a majority
@@ -79,19 +80,60 @@ Only the first and the last option were built.
 | **The vote floor rises to each history with a commit, and travels with the term** | The floor is durable already. It holds after a truthful confirmation too, because each later leader has that commit |
 
 A `HistoryNotice` is the only message that takes a member to a later history; any other is dropped and answered with a notice. So the earlier history stops at its first contact, instead of acknowledging commits that will be lost.
-An election with a confirmed supporter skips 4,096 numbers, and so exceeds what the others draw from the confirmation's own term.
+
+## Two elections
+
+The floor exists only after the first commit. The earlier history could hear the confirmed election's term before that, draw a higher number, and [win](bugs/earlier-history-overheard-the-election.md).
+It cannot tell that election from a failed one, after which it must continue. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Hide the term from all but the supporters until the first commit | A supporter may need entries that only another voter has, so the leader could wait for a member that it must not address |
+| The leader raises its term after the first commit, without votes | A deposed leader would overwrite its successor's entries |
+| A second election with any higher number | The earlier history can hear that one too |
+| **A second election, whose term proves the first commit** | Whoever hears the term has the floor. It needs no new message and no new state |
+
+An election with a confirmed supporter draws a *provisional* number, and its leader serves nothing. Once it has a commit, the leader starts an election in the *established* number, which is 4,097 higher.
+All other draws are *ordinary*, and add at most 131.
+
+| Rule | Reason |
+|---|---|
+| In an established term, only a log that ends in it or in its provisional history can win | It follows from the proven commit. The earlier history stops if it hears this term, and is below it otherwise |
+| Any other log, and any other floor, counts as empty there | The earlier history may have committed in between. Its members would refuse the provisional log, and nobody could win |
+| A provisional log draws only provisional numbers, above its established one | So no log that continues the proven commit is ever excluded. After a truthful confirmation, the two rules above change no vote |
+| The target of a handover that knows of the commit goes to the established number directly | An incomplete leader then costs no third election |
+| A candidate repeats its request for a voter that answers with a notice | That voter has dropped it. With reordered messages, one of 8,000 runs of `RandomFaultRun` elected nobody for 20 s, because it needed five votes in each new history |
+
+If the earlier history reaches the provisional leader first with a commit of its own, it wins, and nothing is lost. In 50 runs with a delayed first commit and a flapping partition, the confirmed history served in 47 and kept its commit. The earlier one won the other 3.
 
 ## Format 6
 
-No message or file has a new field, and release 0.3.0 accepts any term and epoch. So the rules apply before a finalization too, except the notices and the correction of the map. A node that still runs 0.3.0 has its old
+No message or file has a new field, and release 0.3.0 accepts any term and epoch. So the rules apply before a finalization too, except the notices, the second election and the correction of the map. A node that still runs 0.3.0 has its old
 faults: it can stop when it returns with discarded commits, or when another node does.
+
+So a false confirmation that discards moves can still lose later commits, or leave a shard unserved. Two cases of `DiscardedMoveTest` show both, and are expected to fail. No fix is possible while a node may run 0.3.0:
+
+- **The confirmation cannot be refused.** The confirmed nodes have the same disks and receive the same frames as after an intact restart beside a lost member, where the manual of 0.3.0 promises that the shard serves. Only unreachable nodes know of the moves.
+  Forbidding moves until the finalization would prevent the replacement of a node, and 0.3.0 may have made them earlier.
+- **A node of 0.3.0 cannot be stopped.** It campaigns with the next term after any that it hears, so the earlier history wins if its majority runs that release. It also adopts any later map, and deletes a confirmed replica that the map has moved.
+
+Between the last upgrade and the finalization, no node runs 0.3.0. Two attempts for that period ran the 34 cases of `DiscardedMoveTest` in format 6. Six of them need notices for their setup.
+
+| Build | Passed | Why it was not kept |
+|---|---|---|
+| Unchanged | 6 | |
+| The second election, which needs no new message | 7 | The map still deletes the confirmed replicas. In one case that had only lost the later commit, nobody served the shard any more |
+| All rules of format 7, with the history number of `node.meta` only in memory | 33 | It breaks the rollback, as below. The one failure was that of the [first `RestoreNode`](bugs/added-node-could-not-be-confirmed.md), in format 7 too |
+
+The last build sends notices and reports of voters, which 0.3.0 rejects as malformed. The map cannot tell when that is safe: a node that is rolled back reports its release through the metadata shard, which may be the one that waits for its confirmation.
+The versions of the connections cover the messages, but not the terms. A leader of 0.3.0 can continue a provisional log in any number, and an established term would then exclude commits after a *truthful* confirmation. These two are by reasoning.
+The promise that no node returns to 0.3.0 is the finalization.
 
 ## Limits
 
-- Two histories that know nothing of each other can only be ordered by clocks. The later confirmation wins if the wall clocks differ by less than the time between both. Within one second, two draw the same number with a probability of 1 in 2,048.
+- Two histories that know nothing of each other can only be ordered by clocks. The later confirmation wins if the wall clocks differ by less than the time between both. Within one second, two draw the same number with a probability of up to 1 in 512.
 - If a false confirmation leaves the old history a majority of a changed membership, both serve, and the old one's commits are lost when they meet.
-- The old one still wins if it hears the term of the confirmed election in the few round trips before the first commit, and is then cut off again. It cannot tell that election from a failed one, after which it must continue.
-  Hiding the term from all but the supporters would close this for three replicas. A supporter must then give up the history before it answers anyone, which changes each election after a truthful confirmation; it was not built.
+- The old one can still exceed the established number if it fails over 30 elections in a row, or hears a later term from a member that knows of no commit: after another confirmation, or from a candidate that lost two provisional elections unheard by the winner. Neither was reproduced.
 - If the confirmed history loses its majority for good, members that know of its commits elect no earlier log, also after another confirmation. The shard then needs a restore.
 - A snapshot from a leader that cannot commit yet may be earlier than the flushed position in the same history. A crash before the next flush then makes the loop rebuild its state.
 
@@ -100,7 +142,8 @@ faults: it can stop when it returns with discarded commits, or when another node
 - A member that was absent during a confirmation, also a truthful one, and that needs a repair, copies the whole shard. Keeping its rows would need the index at which each history began, which is a new format.
 - After a confirmation, a term takes 9 bytes instead of 1 or 2 in that shard's messages, and twice that in each stored entry. After one of the metadata shard, each request and Raft frame has 5 to 7 more bytes for the epoch. `status` shows these large numbers.
 - After each confirmation, a leader reports its voters once, which restarts a running move. A member needs one more round trip to enter a history. After one of the metadata shard, the ids of new nodes are higher by 1,000.
-- Nothing else changes on the path of a commit, apart from two comparisons per event.
+- A shard serves one election and one commit later after a confirmation.
+- Nothing else changes on the path of a commit, apart from three comparisons per event.
 
 ## Results
 
@@ -111,6 +154,8 @@ faults: it can stop when it returns with discarded commits, or when another node
 | Complete | 0 of 800 | 0 of 10 |
 | A confirmation keeps the term | 49 of 60: two maps for one epoch, exits and hangs | 8 of 10 |
 | A snapshot keeps the earlier history's data | 22 of 60: unequal replicas, and aborted outcomes of commits | 4 of 10 |
+
+With the second election, 200 more seeds passed.
 
 `DiscardedStateTest` fails without the rule for a repair's sources, and without that for the map's epoch. The random runs have no moves; `DiscardedMoveTest` scripts those.
 

@@ -13,6 +13,6 @@ until the shard's leader has reported the history and its voters.
 
 **Tests.** In `DiscardedMoveTest`: `keepsALaterCommitOfAConfirmedShardWithoutALeader`, `keepsConfirmedReplicasThatTheMapHasMovedAcrossARestart` and `keepsALaterCommitIfTheEarlierHistoryHearsOfTheConfirmation`.
 
-**Open.** A contact during the confirmed election itself: `keepsALaterCommitIfTheEarlierHistoryHearsOfTheElection` is expected to fail.
+A contact during the confirmed election itself needed [another fix](earlier-history-overheard-the-election.md).
 
 **Cost.** A message, a field of `node.meta`, and one report after each confirmation. See [there](../history-numbers.md#cost).

@@ -42,6 +42,12 @@ final class Election {
     }
   }
 
+  void repeatRequest(int memberId) {
+    if (context.isVoter(memberId)) {
+      context.host.sendMessage(memberId, request);
+    }
+  }
+
   void recordResponse(int senderId, VoteResponse response) {
     if (response.isGranted()
         && response.isPreVote() == request.isPreVote()

@@ -63,7 +63,10 @@ final class HostNotifier {
       reportedTerm = context.getTerm();
       reportedLeaderId = roles.getLeaderId();
       context.host.onRoleChanged(reportedRole, reportedTerm, reportedLeaderId);
-    } else if (!isReadinessReported && leader != null && leader.updateReadiness()) {
+    } else if (!isReadinessReported
+        && leader != null
+        && !HistoryNumbers.isProvisional(context.getTerm())
+        && leader.updateReadiness()) {
       isReadinessReported = true;
       context.host.onLeaderReady();
     } else {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>follower or candidate to pre-candidate, when the election timer expires;
  *   <li>pre-candidate to candidate to leader, each with a quorum;
  *   <li>follower to candidate, on {@link TimeoutNow};
+ *   <li>leader to candidate, after a commit in a {@linkplain HistoryNumbers provisional} history;
  *   <li>any role to follower, on a higher term or on contact with the leader;
  *   <li>leader to follower, without a quorum, after its own removal or in a transfer.
  * </ul>
@@ -109,10 +110,20 @@ final class RoleMachine {
       Admission successor = leader.findConfirmedSuccessor();
       if (successor != null) {
         voteInAdvance(successor);
+      } else if (hasProvisionalCommit(context.getTerm()) && canCampaign()) {
+        // The supporters may count in the next election only once they know of their admission.
+        leader.sendHeartbeats();
+        startElection(HistoryNumbers.getEstablishedTerm(context.getTerm()));
       }
     } else if (follower != null) {
       follower.flushAcknowledgement();
     }
+  }
+
+  /** Returns whether {@code term} is provisional, and this member knows of a commit in it. */
+  private boolean hasProvisionalCommit(long term) {
+    return HistoryNumbers.isProvisional(term)
+        && context.log.getEntries().getTerm(context.log.getCommitIndex()) == term;
   }
 
   /** Precedes each acknowledgement, so a majority has the floor before any client's commit. */
@@ -173,7 +184,7 @@ final class RoleMachine {
       }
       case TimeoutNow _ -> {
         if (leader == null && canCampaign() && isLogAboveVoteFloor()) {
-          startElection(/* hasConfirmedSupporter= */ false);
+          startElection(selectNextTerm(/* hasConfirmedSupporter= */ false));
         }
       }
       case AppendResponse response -> {
@@ -266,6 +277,13 @@ final class RoleMachine {
     if (!HistoryNumbers.isSameHistory(message.term(), context.getTerm())) {
       if (context.host.canSendHistoryNotices()) {
         sendHistoryNotice(senderId);
+        // The sender has dropped a request that arrived without the notice.
+        if (message instanceof HistoryNotice
+            && election != null
+            && !election.isPreVote()
+            && context.termState.isDurable()) {
+          election.repeatRequest(senderId);
+        }
         return;
       }
       // Without a notice, the targets of discarded moves could use the term to win as a majority.
@@ -329,7 +347,9 @@ final class RoleMachine {
    */
   private void handleVoteRequest(int candidateId, VoteRequest request) {
     LogPosition candidatePosition = new LogPosition(request.lastIndex(), request.lastTerm());
-    boolean isLogCurrent = !candidatePosition.isBehind(context.log.getLastPosition());
+    boolean isLogCurrent =
+        !getEffectivePosition(candidatePosition, request.term())
+            .isBehind(getEffectivePosition(context.log.getLastPosition(), request.term()));
     hasRefusedCandidate |= !isLogCurrent;
     boolean isVoteAvailable =
         request.isPreVote()
@@ -337,7 +357,7 @@ final class RoleMachine {
                 && leader == null
                 && !electionTimer.isOtherLeaderAlive(candidateId)
             : follower == null && !context.termState.hasVoted();
-    if (request.lastTerm() < context.termState.getVoteFloorTerm()
+    if (!isAboveVoteFloor(request.lastTerm(), request.term())
         || !isLogCurrent
         || !isVoteAvailable) {
       refuseVote(candidateId, request.isPreVote());
@@ -355,6 +375,11 @@ final class RoleMachine {
       context.termState.saveState(request.term(), candidateId);
       context.sendAfterDurable(candidateId, createGrant(request));
     }
+  }
+
+  /** A log that {@code term} excludes counts as empty, although its last term may be higher. */
+  private static LogPosition getEffectivePosition(LogPosition position, long term) {
+    return HistoryNumbers.isLogExcluded(position.term(), term) ? LogPosition.START : position;
   }
 
   private void grantPreVote(int candidateId, VoteRequest request, LogPosition candidatePosition) {
@@ -406,7 +431,14 @@ final class RoleMachine {
    * campaign only after they have refused one.
    */
   private boolean isLogAboveVoteFloor() {
-    return context.log.getEntries().getLastTerm() >= context.termState.getVoteFloorTerm();
+    return isAboveVoteFloor(context.log.getEntries().getLastTerm(), context.getTerm());
+  }
+
+  /** An established {@code term} is a floor of its own, and voids that of an excluded history. */
+  private boolean isAboveVoteFloor(long logTerm, long term) {
+    long floorTerm = context.termState.getVoteFloorTerm();
+    return !HistoryNumbers.isLogExcluded(logTerm, term)
+        && (logTerm >= floorTerm || HistoryNumbers.isLogExcluded(floorTerm, term));
   }
 
   private void startPreVoteIfLeaderless(long term) {
@@ -431,13 +463,22 @@ final class RoleMachine {
   }
 
   /** The term continues the history of this log only if no confirmation has intervened. */
-  private void startElection(boolean hasConfirmedSupporter) {
-    long nextTerm = context.getTerm() + 1;
-    if (hasConfirmedSupporter) {
-      nextTerm = HistoryNumbers.drawConfirmedTerm(context.getTerm(), random);
-    } else if (!HistoryNumbers.isSameHistory(nextTerm, context.log.getEntries().getLastTerm())) {
-      nextTerm = HistoryNumbers.drawFirstTerm(context.getTerm(), 0, random);
+  private long selectNextTerm(boolean hasConfirmedSupporter) {
+    long term = context.getTerm();
+    long logTerm = context.log.getEntries().getLastTerm();
+    if (!hasConfirmedSupporter && HistoryNumbers.canContinueLog(logTerm, term + 1)) {
+      return hasProvisionalCommit(term) ? HistoryNumbers.getEstablishedTerm(term) : term + 1;
     }
+    if (HistoryNumbers.isProvisional(logTerm)
+        || (hasConfirmedSupporter && context.host.canSendHistoryNotices())) {
+      return HistoryNumbers.drawProvisionalTerm(term, logTerm, random);
+    }
+    return hasConfirmedSupporter
+        ? HistoryNumbers.drawConfirmedTerm(term, random)
+        : HistoryNumbers.drawOrdinaryTerm(term, random);
+  }
+
+  private void startElection(long nextTerm) {
     boolean isHistoryNew = !HistoryNumbers.isSameHistory(nextTerm, context.getTerm());
     enterTerm(nextTerm, context.memberId);
     electionTimer.restartTimeout();
@@ -465,7 +506,7 @@ final class RoleMachine {
       return;
     }
     if (election.isPreVote()) {
-      startElection(election.hasConfirmedSupporter());
+      startElection(selectNextTerm(election.hasConfirmedSupporter()));
     } else if (context.termState.isDurable()) {
       electionTimer.recordLeaderContact(0);
       isLastKnownLeader = true;

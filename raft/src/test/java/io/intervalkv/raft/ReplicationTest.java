@@ -80,6 +80,7 @@ class ReplicationTest {
     cluster.listMembers().forEach(cluster::restartMember);
     cluster.unblockLinks();
     cluster.listMembers().forEach(member -> cluster.waitUntilApplied(member, index));
+    cluster.waitUntil(() -> cluster.getMember(follower.id).replica.getDurableIndex() >= index);
     assertThat(cluster.installCount).isZero();
     assertThat(cluster.getMember(follower.id).disk.entries.get(index).payload()).hasSize(40);
   }

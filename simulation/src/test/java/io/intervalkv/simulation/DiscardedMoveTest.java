@@ -2,12 +2,14 @@ package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.Database;
 import io.intervalkv.client.DatabaseOptions;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.cluster.ShardInfo;
+import io.intervalkv.protocol.message.ReplicaStatus;
 import io.intervalkv.protocol.message.Reply;
 import io.intervalkv.protocol.message.Request;
 import io.intervalkv.raft.HistoryNumbers;
@@ -24,17 +26,26 @@ import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.simulation.network.Frame;
 import io.intervalkv.simulation.network.FrameRule;
 import io.intervalkv.simulation.network.Partition;
+import io.intervalkv.simulation.runtime.Draws;
 import io.intervalkv.simulation.runtime.Machine;
+import io.intervalkv.simulation.runtime.Releases;
+import io.intervalkv.simulation.runtime.SimulationFailure;
 import io.intervalkv.transport.Handshake;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,21 +53,52 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A false confirmation discards moves: from the logs of their shards, or from the map. */
 class DiscardedMoveTest {
-  private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(
-          1,
-          ClusterConfiguration.DEFAULT
-              .withSize(7, 4)
-              .withMembership(MembershipSettings.DEFAULT.withRebuildDelay(Duration.ofSeconds(20))));
-  private final ClusterMap firstMap = cluster.findLatestMap().orElseThrow();
-  private final List<SimulatedNode> metadataHosts = listHosts(firstMap.getMetadataShard());
+  private static final String OLD_FORMAT_TAG = "old-format";
+
+  private SimulatedCluster cluster;
+  private ClusterMap firstMap;
+  private List<SimulatedNode> metadataHosts;
 
   /** It shares no node with the metadata shard. */
-  private final ShardInfo otherShard =
-      firstMap.getDataShards().stream()
-          .filter(shard -> listHosts(shard).stream().noneMatch(metadataHosts::contains))
-          .findFirst()
-          .orElseThrow();
+  private ShardInfo otherShard;
+
+  @BeforeEach
+  void startCluster(TestInfo test) {
+    cluster =
+        SimulatedCluster.startCluster(
+            1,
+            ClusterConfiguration.DEFAULT
+                .withSize(7, 4)
+                .withMembership(
+                    MembershipSettings.DEFAULT.withRebuildDelay(Duration.ofSeconds(20))),
+            test.getTags().contains(OLD_FORMAT_TAG) ? Releases.OLD : Releases.DEFAULT);
+    firstMap = cluster.findLatestMap().orElseThrow();
+    metadataHosts = listHosts(firstMap.getMetadataShard());
+    otherShard =
+        firstMap.getDataShards().stream()
+            .filter(shard -> listHosts(shard).stream().noneMatch(metadataHosts::contains))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  @Test
+  @Tag(OLD_FORMAT_TAG)
+  @ExpectedToFail(
+      value = "in format 6, the map deletes the confirmed replicas",
+      withExceptions = AssertionError.class)
+  void keepsALaterCommitBeforeTheFinalization() {
+    keepsConfirmedReplicasThatTheMapHasMovedAcrossARestart(/* areNodesRemoved= */ false);
+  }
+
+  @Test
+  @Tag(OLD_FORMAT_TAG)
+  @ExpectedToFail(
+      value = "in format 6, no leader corrects the map",
+      withExceptions = {CompletionException.class, SimulationFailure.class})
+  void servesAMovedShardBeforeTheFinalization() {
+    servesAShardWhoseMovesWereDiscardedInAPartition(
+        /* drainedCount= */ 3, /* areNodesAdded= */ false, /* areSourcesLost= */ false);
+  }
 
   @Test
   void recoversFromADiscardedMoveOfAConfirmedShard() {
@@ -147,6 +189,43 @@ class DiscardedMoveTest {
     advanceSeconds(10);
 
     assertRecovery(otherShard, 1);
+  }
+
+  /** Only the discarded map has the added voter, and the third voter is the rolled-back disk. */
+  @Test
+  void listsAnAddedNodeThatWaitsForItsConfirmation() {
+    Partition partition =
+        discardInPartition(
+            () -> {
+              listHosts(otherShard).forEach(this::addReplacement);
+              listHosts(otherShard).forEach(this::drainNode);
+              writeCounter(cluster.startClient(), otherShard, 1);
+            });
+    List<SimulatedNode> voters =
+        cluster.getNodes().stream()
+            .filter(node -> !metadataHosts.subList(0, 2).contains(node) && hasReplica(node))
+            .toList();
+    assertThat(voters).hasSize(2);
+    assertThat(voters.getLast().findMember(firstMap)).isEmpty();
+    voters.forEach(SimulatedNode::cutPower);
+    voters.forEach(SimulatedNode::start);
+    cluster.getNetwork().removePartition(partition);
+    advanceSeconds(20);
+
+    ClusterStatus status =
+        cluster.waitForResult(connectSession(cluster.startClient()).getClusterStatusAsync());
+
+    assertThat(voters)
+        .allMatch(SimulatedNode::isConfirmationRequired)
+        .allMatch(node -> node.findMember(status.map()).isPresent(), "is listed");
+    voters.forEach(SimulatedNode::confirmDisk);
+    advanceSeconds(10);
+    assertRecovery(otherShard, 1);
+  }
+
+  private boolean hasReplica(SimulatedNode node) {
+    return node.getReplicas().stream()
+        .anyMatch(replica -> replica.shardId() == otherShard.shardId());
   }
 
   /** The discarded metadata shard keeps a leader, so no reply has the confirmed map's epoch. */
@@ -261,7 +340,6 @@ class DiscardedMoveTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the earlier history wins", withExceptions = AssertionError.class)
   void keepsALaterCommitIfTheEarlierHistoryHearsOfTheElection() {
     commitAfterABriefContact(/* isElectionOverheard= */ true);
 
@@ -276,14 +354,7 @@ class DiscardedMoveTest {
     FrameRule earlierVotes =
         holdVoteRequestsOfHistories(frame -> !machines.contains(frame.source()));
     Partition partition = discardMoves(otherShard, hosts, hosts.subList(0, 1));
-    FrameRule maps =
-        cluster
-            .getNetwork()
-            .holdFrames(
-                frame ->
-                    machines.contains(frame.target())
-                        && (frame.purpose() == Handshake.Purpose.GOSSIP
-                            || frame.reply() instanceof Reply.MapReply));
+    FrameRule maps = holdMaps(machines);
     // A contact would prove that the disk of the first node is old.
     Partition victimPartition = isolateMachine(machines.getFirst(), partition.targets());
     cluster.getNetwork().removePartition(partition);
@@ -304,6 +375,83 @@ class DiscardedMoveTest {
     writeInPartition(partition, otherShard, 2);
     cluster.getNetwork().removePartition(partition);
     advanceSeconds(20);
+  }
+
+  /** Either history may win, but the confirmed one must win once it has served. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 10})
+  void keepsEachServedCommitIfThePartitionFlapsDuringTheElections(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    List<SimulatedNode> hosts = listHosts(otherShard);
+    List<Machine> machines = hosts.stream().limit(2).map(SimulatedNode::getMachine).toList();
+    FrameRule laterVotes = holdVoteRequestsOfHistories(frame -> machines.contains(frame.target()));
+    FrameRule earlierVotes =
+        holdVoteRequestsOfHistories(frame -> !machines.contains(frame.source()));
+    Partition partition = discardMoves(otherShard, hosts, hosts.subList(0, 1));
+    FrameRule maps = holdMaps(machines);
+    Partition victimPartition = isolateMachine(machines.getFirst(), partition.targets());
+    cluster.getNetwork().removePartition(partition);
+    cluster.waitUntil(
+        "the confirmed term", () -> HistoryNumbers.getHistoryNumber(findTerm(hosts.getLast())) > 0);
+    advanceSeconds(3);
+    long confirmedTerm = hosts.stream().mapToLong(this::findTerm).max().orElseThrow();
+
+    FrameRule firstAcknowledgement =
+        cluster
+            .getNetwork()
+            .holdFrames(
+                frame ->
+                    machines.contains(frame.target())
+                        && findRaftMessage(frame) instanceof RaftMessage.AppendResponse response
+                        && HistoryNumbers.getHistoryNumber(response.term()) > 0);
+    laterVotes.remove();
+    cluster.waitUntil("the election", () -> findTerm(hosts.getLast()) > confirmedTerm);
+    cluster.getNetwork().addPartition(partition);
+    earlierVotes.remove();
+    advanceMicros(Draws.drawLogUniform(random, 1_000, 2_000_000));
+    firstAcknowledgement.remove();
+    for (int count = random.nextInt(4); count >= 0; count--) {
+      advanceMicros(Draws.drawLogUniform(random, 10, 100_000));
+      cluster.getNetwork().removePartition(partition);
+      advanceMicros(Draws.drawLogUniform(random, 100, 100_000));
+      cluster.getNetwork().addPartition(partition);
+    }
+    cluster.getNetwork().removePartition(victimPartition);
+    maps.remove();
+    advanceSeconds(5);
+    boolean isServing = hosts.stream().limit(2).anyMatch(this::isLeader);
+    if (isServing) {
+      writeInPartition(partition, otherShard, 2);
+    }
+    cluster.getNetwork().removePartition(partition);
+    advanceSeconds(20);
+
+    if (!isServing) {
+      writeCounter(cluster.startClient(), otherShard, 2);
+    }
+    assertRecovery(otherShard, 2);
+  }
+
+  private boolean isLeader(SimulatedNode node) {
+    return node.getReplicas().stream()
+        .anyMatch(
+            replica ->
+                replica.shardId() == otherShard.shardId()
+                    && replica.role() == ReplicaStatus.Role.LEADER);
+  }
+
+  private void advanceMicros(long micros) {
+    cluster.getScheduler().advanceTime(Duration.ofNanos(1000 * micros));
+  }
+
+  private FrameRule holdMaps(List<Machine> targets) {
+    return cluster
+        .getNetwork()
+        .holdFrames(
+            frame ->
+                targets.contains(frame.target())
+                    && (frame.purpose() == Handshake.Purpose.GOSSIP
+                        || frame.reply() instanceof Reply.MapReply));
   }
 
   private FrameRule holdVoteRequestsOfHistories(Predicate<Frame> selector) {
