@@ -4,7 +4,7 @@
 
 **Cause.** Nodes of format 6 send no seed for [owned ids](../grants.md). The idle session got the new map from its member watch, which passes on no seed, and so had no reason to fetch one. A denial fetched it only for a session that had a seed already.
 
-**Fix.** A session without a seed asks for one before its next commit whenever the grants change, and after each denied commit or pin.
+**Fix.** Each reply with a map passes on its seed, and each denied commit or pin fetches one. A first fix only fetched the seed before the next commit. That tester showed that a gateway creates its id earlier, so its first commit still failed.
 
 **Tests:** both cases of `FirstGrantTest`.
 

@@ -54,6 +54,8 @@ class FirstGrantTest extends ScriptedSessionFixture {
     answerRead(1, createRead(1, 1));
     loop.advanceMillis(2);
 
+    // A gateway asks for the id here, which cannot wait for a fetch of the seed.
+    transaction.getId();
     assertThat(isOwned(startCommit(transaction))).isTrue();
   }
 

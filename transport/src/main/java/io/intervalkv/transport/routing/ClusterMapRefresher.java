@@ -72,7 +72,7 @@ final class ClusterMapRefresher {
             connector,
             seeds,
             router::getClusterMap,
-            router::updateClusterMap,
+            router::adoptMapReply,
             router::extendTimeout);
   }
 
@@ -154,7 +154,7 @@ final class ClusterMapRefresher {
             map.getClusterId(),
             (sender, reply, serverMicros) -> {
               finishSearch();
-              router.updateClusterMap(reply.map());
+              router.adoptMapReply(reply);
             });
     searchTimeout = loop.schedule(router.extendTimeout(SEARCH_TIMEOUT_NANOS), this::finishSearch);
     search.sendNextRequest();

@@ -67,7 +67,8 @@ public final class MemberLocator {
 
   /** Keeps the map current while no session is active, through a {@link MemberWatch}. */
   public void scheduleReloads() {
-    new MemberWatch(loop, connector, seeds, this::getMap, this::adoptMap, timeoutExtender)
+    new MemberWatch(
+            loop, connector, seeds, this::getMap, reply -> adoptMap(reply.map()), timeoutExtender)
         .startWatch();
   }
 

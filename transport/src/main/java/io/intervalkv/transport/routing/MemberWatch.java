@@ -39,7 +39,7 @@ public final class MemberWatch implements RequestChannel.Listener {
   private final Connector connector;
   private final List<NodeAddress> seeds;
   private final Supplier<ClusterMap> mapSupplier;
-  private final Consumer<ClusterMap> mapHandler;
+  private final Consumer<Reply.MapReply> mapHandler;
   private final LongUnaryOperator timeoutExtender;
   private @Nullable RequestChannel channel;
   private EventLoop.@Nullable Timer timer;
@@ -51,7 +51,7 @@ public final class MemberWatch implements RequestChannel.Listener {
       Connector connector,
       List<NodeAddress> seeds,
       Supplier<ClusterMap> mapSupplier,
-      Consumer<ClusterMap> mapHandler,
+      Consumer<Reply.MapReply> mapHandler,
       LongUnaryOperator timeoutExtender) {
     this.loop = loop;
     this.connector = connector;
@@ -106,7 +106,7 @@ public final class MemberWatch implements RequestChannel.Listener {
       setTimer(
           loop.getRandom().nextLong(MIN_RENEWAL_NANOS, 2 * MIN_RENEWAL_NANOS),
           this::connectToNextNode);
-      mapHandler.accept(reply.map());
+      mapHandler.accept(reply);
     }
   }
 

@@ -140,6 +140,19 @@ public final class ShardRouter implements ShardRequester {
     refresher.scheduleIdleSearch();
   }
 
+  /** Takes a reply from outside the request channels, whose map then causes no further fetch. */
+  void adoptMapReply(Reply.MapReply reply) {
+    adoptOwnerSeed(reply);
+    updateClusterMap(reply.map());
+  }
+
+  /** A node of format 6 sends no seed. */
+  private void adoptOwnerSeed(Reply.MapReply reply) {
+    if (reply.ownerSeed() != OwnedIds.NO_SEED) {
+      ownerSeed = reply.ownerSeed();
+    }
+  }
+
   /** Returns a random id that the nodes attribute to the name of this session. */
   public long createOwnedId() {
     return OwnedIds.createId(loop.getRandom().nextLong(), ownerSeed);
@@ -162,9 +175,6 @@ public final class ShardRouter implements ShardRequester {
         || newMap.getEpoch() <= map.getEpoch()) {
       return;
     }
-    // A session that opened on nodes of format 6 has no seed, which its first grant requires.
-    isOwnerSeedStale |=
-        ownerSeed == OwnedIds.NO_SEED && !newMap.getAccessList().equals(map.getAccessList());
     map = newMap;
     replyFormats.recordMap(map);
     channels.removeStaleChannels(map);
@@ -629,10 +639,9 @@ public final class ShardRouter implements ShardRequester {
       replyFormats.recordReply(channel.replyFormatVersion, frame.mapEpoch(), map);
       PendingRequest request = requests.findRequest(frame.requestId());
       Reply reply = frame.reply();
-      // A node of format 6 sends no seed.
       if (reply instanceof Reply.MapReply mapReply) {
         isOwnerSeedStale = false;
-        ownerSeed = mapReply.ownerSeed() == OwnedIds.NO_SEED ? ownerSeed : mapReply.ownerSeed();
+        adoptOwnerSeed(mapReply);
       }
       if (request == null) {
         if (reply instanceof Reply.MapReply mapReply) {
