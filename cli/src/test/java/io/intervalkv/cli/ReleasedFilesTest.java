@@ -15,6 +15,7 @@ import io.intervalkv.client.ResultCodec;
 import io.intervalkv.client.ScanQuery;
 import io.intervalkv.client.TransactionId;
 import io.intervalkv.client.TransactionOptions;
+import io.intervalkv.gateway.v1.Error.Code;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.cluster.ConnectString;
 import io.intervalkv.protocol.cluster.NodeAddress;
@@ -120,9 +121,18 @@ class ReleasedFilesTest {
           verifyExport(database, UNDECIDED_ROW_COUNT);
         }
         assertThat(incrementCounter(database)).isEqualTo(startCount);
+        if (startCount == 2 && fixtureName.equals("release-a048fa77")) {
+          verifyDefiniteRefusalOfAnExpiry();
+        }
       }
       stopNodes();
     }
+  }
+
+  private void verifyDefiniteRefusalOfAnExpiry() throws Exception {
+    var error = GatewayCalls.commitExpiringRow(new ConnectString(listInitialNodes())).getError();
+    assertThat(error.getMessage()).contains("upgrade finalize");
+    assertThat(error.getCode()).isEqualTo(Code.FAILED);
   }
 
   /** All earlier builds read the node record first, and accept at most its versions 2 to 4. */

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.intervalkv.client.CommitResult;
 import io.intervalkv.client.Database;
+import io.intervalkv.client.DatabaseException;
 import io.intervalkv.client.IdempotencyKey;
 import io.intervalkv.client.OutcomeUnknownException;
 import io.intervalkv.client.ReadView;
@@ -447,13 +448,19 @@ final class TransactionStream implements GatewayCall {
     } else if (state == State.FENCING) {
       closeAfterFence(responseAfterFence);
     } else if (state == State.COMMITTING
-        && Responses.encodeError(failure).getCode() == Code.FAILED) {
+        && Responses.encodeError(failure).getCode() == Code.FAILED
+        && !isRefusalAfterAbort(failure)) {
       failCall(failure); // For example, an internal error says nothing about the commit.
     } else if (hasIdempotencyKey) {
       closeAfterFence(TransactResponse.newBuilder().setError(Responses.encodeError(failure)));
     } else {
       sendError(failure);
     }
+  }
+
+  /** Returns whether the last attempt has aborted, and the client has refused to retry it. */
+  private boolean isRefusalAfterAbort(Throwable failure) {
+    return !abort.equals(RESOLVED_ABORT) && failure.getClass() == DatabaseException.class;
   }
 
   private void closeAfterFence(TransactResponse.@Nullable Builder lastResponse) {
