@@ -15,5 +15,5 @@ They then acknowledged a commit, which was lost when the partition ended.
 
 - The first sketch hid the term from all but the supporters. A lagging supporter can need the entries of another voter, so that could hang a shard after a truthful confirmation.
 - A gap of 8 s between both numbers looked safer. But quick confirmations would then run ahead of the wall clocks, which order histories. The other draws became smaller instead.
-- The first test with a flapping partition passed without the fix, in 20 of 20 seeds: its contacts ended before the confirmed election began.
+- A flapping partition was expected to show the bug too, but that test passes without the fix. It only checks that contacts during both elections neither hang the shard nor lose a commit.
 - `ReplicationTest` read a follower's disk as soon as that had applied an entry, which may precede its sync. The second election exposed that, and the test now waits for the sync.
