@@ -23,3 +23,7 @@ The scripts for the first two pass, in one run each. No test in CI interrupts th
 
 **Why it was reverted.** The bug costs one node until an operator acts, and loses nothing. The attempt lost data within half an hour of testing, and no tester has checked its second version.
 A follower that stops storing entries above its reserve, and counts as [stalled](restart-beside-damaged-replica.md), would need no deletion by a stopped process.
+
+**The second attempt** was built, and was not merged in time. The leader tells a voter without space that a quorum with space commits without it. That voter gives up its leaderships, drops appends,
+and asks for a snapshot once the leader's replica has shrunk or the quorum needs it. It passed `SmallDiskTest`, and 6 of 7 runs on real processes of successive versions, in which the cluster was healthy 5 to 90 s after the end of the pin or feed.
+In the other run, the small node kept a leadership and filled its disk, after which free space was ranked above a successor's probation. No independent tester has checked it.
