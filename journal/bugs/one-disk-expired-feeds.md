@@ -8,7 +8,7 @@
 
 **Tests.** `ChangeFeedTest.keepsAllChangesWhileOneDiskIsAlmostFull`, and the first three cases of `PinDiskSpaceTest`. Five cases that made one node short now make two.
 
-**Cost.** A pin or a feed can fill one small disk, whose node then stops. `status` names it from twice its reserve on.
+**Cost.** A pin or a feed can outgrow one small disk, whose replicas then [fall behind](pin-filled-one-disk.md). `status` names it from twice its reserve on.
 
 **Later.** A second tester showed that two shortages of 1.5 s, 2 s apart, counted as one of a majority, because a report counts for 5 s. A node now counts only if it has reported between two reports of
 the other. `ChangeFeedTest.keepsAllChangesAfterTwoShortagesThatDoNotOverlap` shows it.

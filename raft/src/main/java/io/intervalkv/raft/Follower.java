@@ -115,7 +115,10 @@ final class Follower {
    */
   boolean needsSnapshot() {
     return switch (context.stateMachineStatus) {
-      case APPLYING -> hasDiverged || Math.max(verifiedIndex, log.getCommitIndex()) < missingIndex;
+      case APPLYING ->
+          hasDiverged
+              || Math.max(verifiedIndex, log.getCommitIndex()) < missingIndex
+              || (log.getLastIndex() < context.securedIndex && context.host.prefersSnapshot());
       case SNAPSHOT_REQUIRED -> true;
       case INSTALLING_SNAPSHOT -> false;
     };

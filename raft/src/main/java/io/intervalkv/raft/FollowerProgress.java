@@ -139,6 +139,10 @@ final class FollowerProgress {
     return !isStateComplete && !(canRetainEntries && context.host.canRetainEntries());
   }
 
+  boolean canRetainEntries() {
+    return canRetainEntries;
+  }
+
   void restartQuorumTimeout() {
     lastQuorumResponseNanos = context.clockNanos;
   }

@@ -246,15 +246,40 @@ final class Leader {
 
   /** Returns whether a quorum stores new entries without first catching up from the store. */
   private boolean hasCurrentQuorum() {
+    return hasQuorumAt(1, 1, follower -> isCurrent(follower) ? 1 : 0);
+  }
+
+  private boolean isCurrent(FollowerProgress follower) {
+    return follower.isInActiveQuorum()
+        && follower.canStoreEntries()
+        && follower.stream.getMatchIndex() >= log.getEntries().getBaseIndex();
+  }
+
+  /** See {@link RaftReplica#hasQuorumWithSpace}. */
+  boolean hasQuorumWithSpace(IntPredicate isFollowerAvailable) {
     return hasQuorumAt(
         1,
-        1,
+        context.host.canRetainEntries() ? 1 : 0,
         follower ->
-            follower.isInActiveQuorum()
-                    && follower.canStoreEntries()
-                    && follower.stream.getMatchIndex() >= log.getEntries().getBaseIndex()
+            follower.canRetainEntries()
+                    && isCurrent(follower)
+                    && isFollowerAvailable.test(follower.memberId)
                 ? 1
                 : 0);
+  }
+
+  /** See {@link RaftReplica#listVotersWithoutSpace}. */
+  List<Integer> listVotersWithoutSpace() {
+    List<Integer> voterIds = new ArrayList<>();
+    if (isVoter && !context.host.canRetainEntries()) {
+      voterIds.add(context.memberId);
+    }
+    for (FollowerProgress follower : followers) {
+      if (follower.isVoter && !follower.canRetainEntries()) {
+        voterIds.add(follower.memberId);
+      }
+    }
+    return voterIds;
   }
 
   private boolean isActive(int voterId) {

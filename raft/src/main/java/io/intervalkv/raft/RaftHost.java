@@ -115,6 +115,14 @@ public interface RaftHost {
     return true;
   }
 
+  /**
+   * Returns whether this follower asks for a snapshot as soon as it lacks a secured entry, even if
+   * the leader could send that entry.
+   */
+  default boolean prefersSnapshot() {
+    return false;
+  }
+
   /** Returns whether all members understand a {@link RaftMessage.EntryRequest}. */
   default boolean canFetchEntries() {
     return true;

@@ -3,6 +3,7 @@ package io.intervalkv.raft;
 import io.intervalkv.raft.ReplicaContext.StateMachineStatus;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -530,6 +531,24 @@ public final class RaftReplica {
   public boolean hasAppendQuorum() {
     Leader leader = roles.getLeader();
     return leader != null && leader.hasAppendQuorum();
+  }
+
+  /**
+   * Returns whether this replica leads, and a quorum of the voters stores new entries without a
+   * catch-up and {@linkplain RaftHost#canRetainEntries has space}.
+   */
+  public boolean hasQuorumWithSpace(IntPredicate isFollowerAvailable) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.hasQuorumWithSpace(isFollowerAvailable);
+  }
+
+  /**
+   * Returns the voters that {@linkplain RaftHost#canRetainEntries lack space}, or an empty list if
+   * this replica does not lead.
+   */
+  public List<Integer> listVotersWithoutSpace() {
+    Leader leader = roles.getLeader();
+    return leader == null ? List.of() : leader.listVotersWithoutSpace();
   }
 
   /** Returns whether unapplied or non-durable entries exceed {@code maxBacklogBytes}. */

@@ -2,16 +2,19 @@ package io.intervalkv.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.intervalkv.client.ChangeFeeds;
 import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.Transaction;
+import io.intervalkv.protocol.Key;
 import io.intervalkv.simulation.cluster.SimulatedNode;
 import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.KeySpace;
 import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One key is overwritten until its versions exceed the disk of one node. Times are simulated. */
 class SmallDiskTest extends ScriptedClusterFixture {
@@ -29,9 +32,6 @@ class SmallDiskTest extends ScriptedClusterFixture {
   private final byte[] value = new byte[VALUE_BYTES];
 
   @Test
-  @ExpectedToFail(
-      value = "A replica stores entries until its disk is full",
-      withExceptions = AssertionError.class)
   void keepsAPinAndCatchesUpAfterItsRelease() {
     PinnedSnapshot snapshot = cluster.waitForResult(database.pinSnapshotAsync(DAY));
     overwriteKey(WRITE_COUNT);
@@ -42,6 +42,78 @@ class SmallDiskTest extends ScriptedClusterFixture {
     cluster.waitForResult(snapshot.releaseAsync());
     advanceTime(Duration.ofMinutes(2));
     assertThat(getStatus().isHealthy()).isTrue();
+  }
+
+  @Test
+  void keepsAFeedAndCatchesUpAfterItsDeletion() {
+    ChangeFeeds feeds = database.getFeeds();
+    cluster.waitForResult(feeds.createFeedAsync(Key.DEFAULT_NAMESPACE, DAY));
+    overwriteKey(WRITE_COUNT);
+    advanceTime(Duration.ofMinutes(3));
+    assertThat(cluster.waitForResult(feeds.listFeedsAsync()).getFirst().sizeBytes())
+        .isGreaterThan(CAPACITY_BYTES);
+    assertThat(cluster.getServerEventCount("snapshots_installed")).isZero();
+
+    cluster.waitForResult(feeds.deleteFeedAsync(Key.DEFAULT_NAMESPACE));
+    advanceTime(Duration.ofMinutes(2));
+    assertThat(getStatus().isHealthy()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void commitsWithTheSmallDiskAfterTheLossOfAnotherNode(int otherNodeIndex) {
+    cluster.waitForResult(database.pinSnapshotAsync(DAY));
+    overwriteKey(2 * WRITE_COUNT);
+
+    getOtherNode(otherNodeIndex).kill();
+    advanceTime(Duration.ofSeconds(5));
+    assertThat(getStatus().getLeaderlessShardIds()).isEmpty();
+    assertLastValue();
+
+    advanceTime(Duration.ofMinutes(1));
+    assertThat(getStatus().pins()).isEmpty();
+    overwriteKey(2);
+    assertLastValue();
+  }
+
+  @Test
+  void admitsARestartedNodeBesideTheSmallDisk() {
+    PinnedSnapshot snapshot = cluster.waitForResult(database.pinSnapshotAsync(DAY));
+    overwriteKey(2 * WRITE_COUNT);
+
+    getOtherNode(0).kill();
+    getOtherNode(0).start();
+    advanceTime(Duration.ofSeconds(10));
+    assertThat(getOtherNode(0).isRecovered()).isTrue();
+    overwriteKey(WRITE_COUNT);
+    assertThat(cluster.waitForResult(snapshot.getAsync(keys.getFirst()))).isEmpty();
+
+    cluster.waitForResult(snapshot.releaseAsync());
+    advanceTime(Duration.ofMinutes(2));
+    assertThat(getStatus().isHealthy()).isTrue();
+  }
+
+  @Test
+  void catchesUpAfterARestartWithTheSmallDisk() {
+    PinnedSnapshot snapshot = cluster.waitForResult(database.pinSnapshotAsync(DAY));
+    overwriteKey(2 * WRITE_COUNT);
+
+    smallNode.kill();
+    smallNode.start();
+    advanceTime(Duration.ofSeconds(20));
+
+    cluster.waitForResult(snapshot.releaseAsync());
+    advanceTime(Duration.ofMinutes(2));
+    assertThat(getStatus().isHealthy()).isTrue();
+  }
+
+  private SimulatedNode getOtherNode(int index) {
+    return cluster.getNodes().stream().filter(node -> !node.equals(smallNode)).toList().get(index);
+  }
+
+  private void assertLastValue() {
+    assertThat(cluster.waitForResult(database.beginTransaction().getAsync(keys.getFirst())))
+        .contains(value);
   }
 
   private void overwriteKey(int writeCount) {

@@ -158,7 +158,10 @@ public final class Peer {
   }
 
   public void sendFrame(PeerFrame.ShardFrame frame) {
-    if (!(frame instanceof PeerFrame.RaftFrame raftFrame && raftFrame.message().isControl())) {
+    if (frame instanceof PeerFrame.AppendWaiver) {
+      heartbeats.addTickFrame(frame);
+    } else if (!(frame instanceof PeerFrame.RaftFrame raftFrame
+        && raftFrame.message().isControl())) {
       if (replication.isEstablished()) {
         heartbeats.sendData(frame);
       }

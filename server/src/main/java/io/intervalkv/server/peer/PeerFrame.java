@@ -125,6 +125,21 @@ public sealed interface PeerFrame extends Encodable {
   }
 
   /**
+   * Sent by a leader in every tick, from format 7 on, while the receiver lacks space and a quorum
+   * with space commits without it.
+   *
+   * @param replicaBytes the size of the sender's replica
+   */
+  record AppendWaiver(int shardId, long replicaBytes) implements ShardFrame {
+    @Override
+    public void encode(BinaryWriter writer) {
+      writer.writeByte(23);
+      writer.writeVarLong(shardId);
+      writer.writeVarLong(replicaBytes);
+    }
+  }
+
+  /**
    * Carries a Raft message.
    *
    * @param senderPosition covers the votes and entries that {@code message} reports as durable
@@ -432,6 +447,7 @@ public sealed interface PeerFrame extends Encodable {
           case 20 -> new BlockedPortConfirmation();
           case 21 -> new LogStall();
           case 22 -> new ReplicaStall(reader.readVarInt());
+          case 23 -> new AppendWaiver(reader.readVarInt(), reader.readVarLong());
           case 32 ->
               new PromiseUpdate(
                   reader.readVarInt(),

@@ -21,12 +21,33 @@ public final class CopySpaceBudget {
   private final Map<Integer, Peer> sourcesByShardId = new HashMap<>();
 
   private long missingBytes;
+  private long overdraftBytes;
   private long retryNanos = Long.MIN_VALUE;
   private boolean hasRefusedCopy;
 
   /** Follows each measurement of the disk. */
   public void setBudget(DiskBudget newBudget) {
     budget = newBudget;
+    if (!isLogSpaceLow()) {
+      overdraftBytes = 0;
+    }
+  }
+
+  /** Counts entries that a follower writes to its log, and then to its state. */
+  void recordAppend(long payloadBytes) {
+    budget = budget.deductLoopBytes(2 * payloadBytes);
+    // A new log segment and the flush of the previous one can both precede the next measurement.
+    if (budget.computeLoopBytes(DiskBudget.Use.REPAIR) < DiskBudget.COMPACTION_FLOOR_BYTES) {
+      overdraftBytes += payloadBytes;
+    }
+  }
+
+  /**
+   * Returns the payload of {@link #recordAppend} near or below the floor of repairs, since the last
+   * measurement at which the log had space.
+   */
+  long getOverdraftBytes() {
+    return overdraftBytes;
   }
 
   /**

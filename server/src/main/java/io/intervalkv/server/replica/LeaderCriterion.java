@@ -12,6 +12,8 @@ enum LeaderCriterion {
   WORKING_DISK(TransferMode.IMMEDIATE, "the disk of this loop has stalled"),
   /** Clients can connect to the node, or a follower can relay their requests. */
   OPEN_PORT(TransferMode.IMMEDIATE, "no follower can connect to this node"),
+  /** The disk has space, or those with space are no quorum. */
+  FREE_SPACE(TransferMode.PREPARED, "the disk of this node is almost full"),
   /** The successor has had no recent failure, or it replaces a leader that has one. */
   PROBATION_ENDED,
   /** The replica can fill the target of a drain or rebuild. */

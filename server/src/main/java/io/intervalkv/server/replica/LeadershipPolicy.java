@@ -66,12 +66,13 @@ final class LeadershipPolicy {
       RaftReplica raft,
       MemberPeers peers,
       TransferSource transfers,
+      AppendSuspension suspension,
       FailureDetectionSettings settings) {
     this.environment = environment;
     this.raft = raft;
     this.peers = peers;
     this.transfers = transfers;
-    this.search = new SuccessorSearch(environment, raft, peers, settings);
+    this.search = new SuccessorSearch(environment, raft, peers, suspension, settings);
     this.loopHealth = environment.getPeerMonitor().getHealth();
     this.healthMonitor = environment.getPeerMonitor().getHealthMonitor();
     this.minTermNanos = settings.leadership().minTerm().toNanos();

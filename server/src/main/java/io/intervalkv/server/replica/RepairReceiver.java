@@ -62,6 +62,7 @@ final class RepairReceiver {
   private final RaftReplica raft;
   private final ReplicaState state;
   private final MemberPeers peers;
+  private final AppendSuspension suspension;
   private final CopySpaceBudget spaceBudget;
   private final Supplier<ShardInfo> shardSupplier;
   private final int shardId;
@@ -93,6 +94,7 @@ final class RepairReceiver {
       RaftReplica raft,
       ReplicaState state,
       MemberPeers peers,
+      AppendSuspension suspension,
       Supplier<ShardInfo> shardSupplier,
       Listener listener) {
     this.environment = environment;
@@ -100,6 +102,7 @@ final class RepairReceiver {
     this.raft = raft;
     this.state = state;
     this.peers = peers;
+    this.suspension = suspension;
     this.spaceBudget = environment.getCopySpaceBudget();
     this.shardSupplier = shardSupplier;
     this.shardId = shardSupplier.get().shardId();
@@ -152,7 +155,13 @@ final class RepairReceiver {
     if (isRepairing && state.isComplete()) {
       finishRepair();
     }
-    long snapshotTerm = raft.needsSnapshot() ? raft.getTerm() : 0;
+    if (suspension.isActive()) {
+      // No step can run without new entries, and the reservation would outlast the shortage.
+      spaceBudget.reserveForRepair(shardId, 0);
+    }
+    boolean needsSnapshot =
+        raft.needsSnapshot() && (!suspension.isActive() || suspension.prefersSnapshot());
+    long snapshotTerm = needsSnapshot ? raft.getTerm() : 0;
     if (step != null && step.snapshotTerm != snapshotTerm) {
       endStep();
     }
@@ -162,7 +171,7 @@ final class RepairReceiver {
     if (step != null || getNanos() < nextStepNanos) {
       return;
     }
-    if (raft.needsSnapshot()) {
+    if (needsSnapshot) {
       startSnapshotStep(raft.getTerm());
     } else if (state.isReadable() && state.getRepair().needsStep()) {
       startRangeStep();
@@ -231,7 +240,7 @@ final class RepairReceiver {
    * Without them it needs only the size of the source's rows, but must receive all of those.
    */
   private void discardRowsIfBlocked() {
-    if (hasDiscardedRows || !spaceBudget.isRepairBlocked()) {
+    if (hasDiscardedRows || !isBlockedBySpace()) {
       discardNanos = Long.MAX_VALUE;
     } else if (discardNanos == Long.MAX_VALUE) {
       discardNanos = getNanos() + settings.silenceTimeout().toNanos();
@@ -382,11 +391,15 @@ final class RepairReceiver {
       raft.suspendStateMachine();
       return admitCopy();
     }
-    if (spaceBudget.isRepairBlocked()) {
+    if (isBlockedBySpace()) {
       logSpaceShortage();
       return false;
     }
     return admitCopy() && !state.isAwaitingSpace();
+  }
+
+  private boolean isBlockedBySpace() {
+    return spaceBudget.isRepairBlocked() || suspension.isActive();
   }
 
   private boolean isCopyOptional() {

@@ -53,6 +53,7 @@ final class SuccessorSearch {
   private final ReplicaEnvironment environment;
   private final RaftReplica raft;
   private final MemberPeers peers;
+  private final AppendSuspension suspension;
   private final FailureDetectionSettings.Leadership settings;
   private final LoopHealth loopHealth;
 
@@ -69,10 +70,12 @@ final class SuccessorSearch {
       ReplicaEnvironment environment,
       RaftReplica raft,
       MemberPeers peers,
+      AppendSuspension suspension,
       FailureDetectionSettings settings) {
     this.environment = environment;
     this.raft = raft;
     this.peers = peers;
+    this.suspension = suspension;
     this.settings = settings.leadership();
     this.loopHealth = environment.getPeerMonitor().getHealth();
     this.maxStorageDelayNanos = settings.minElectionTimeout().toNanos() / 4;
@@ -106,7 +109,9 @@ final class SuccessorSearch {
           computeMovePenalty(candidate.memberId, index, followers.size(), situation));
       candidates.add(candidate);
     }
+    List<Integer> lowSpaceIds = suspension.listMinorityWithoutSpace();
     for (LeaderCandidate candidate : candidates) {
+      candidate.setFailed(LeaderCriterion.FREE_SPACE, lowSpaceIds.contains(candidate.memberId));
       candidate.setFailed(
           LeaderCriterion.PREPARATION_STARTED, candidate.memberId != situation.preparedId);
     }

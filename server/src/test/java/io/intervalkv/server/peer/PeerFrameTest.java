@@ -66,6 +66,7 @@ class PeerFrameTest {
     frames.add(
         new PeerFrame.PromiseUpdate(
             7, new Promise(-9, 2, -8, new LogPosition(300, 5), 4, -7), true, -6));
+    frames.add(new PeerFrame.AppendWaiver(130, 1L << 40));
     frames.add(new PeerFrame.FenceRequest(7));
     frames.add(new PeerFrame.PromiseReply(7, -9, 2, PromiseStatus.FENCED));
     frames.add(new PeerFrame.DiskQuery(7));
