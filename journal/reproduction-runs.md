@@ -53,3 +53,15 @@ No trigger or verdict was changed.
 - `witness/move-leaves-one-complete-replica` ends before its disk loss, because no move finishes beside the repair. That is the fix.
 - `raft/damaged-log-tail-confirmed` ends before its confirmation, because `status` requests none.
 - `repair/large-values-exhaust-heap-of-receiver` ended with no repair complete. A longer run completed all 46 within 4 minutes, at the 4 MiB/s of its disk.
+
+## A second run, on `f847b710`
+
+The time sufficed for 148 of the adapted scripts: 143 passed, 4 showed a bug, and one failed its set-up. None showed lost data or a wrong answer.
+Three of `peak/` and `stall/disk-stall-refuses-requests` did not finish. `stall/follower-return-overloads-leader` passed beside two other loads.
+
+| Script | Result |
+|---|---|
+| `reports/concurrent-creation-exceeds-feed-limit` | New: 29 of 100 concurrent creations succeeded, instead of 32 as in the first run. The feed code had not changed. By the code, each shard accepts the first 32 that it receives, so different orders leave feeds that only some shards have, and that count toward the limit. Not repeated, and not fixed |
+| `peak/collapse-after-proxy-stall` | 7 and 3 s below half of the rate, and a call of 14.5 s, beside two other loads |
+| `scaling/namespaces-slow-replica-scans`, `stress/k30-bulk-load-refused` | As before |
+| `raft/restart-exhausts-heap` | Its load sent 675 of the required 1,100 MiB on the busy machine, against 1,427 in the first run. The nodes restarted |
