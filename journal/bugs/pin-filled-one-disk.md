@@ -44,6 +44,7 @@ In each, the rows were right and the checksums equal.
 
 - The first version stopped at the floor of repairs, and replayed 12 MiB for a quorum. That floor is 48 MiB for slow writes, which a new segment and a flush can exceed (reasoned).
 - Free space ranked below the probation of a successor. In a further run with a feed, a peer with a stalled disk passed its leaderships to the small node, which kept them for 18 s and **filled its disk**. The peers' probation is the probable cause, and free space now ranks above it.
+- The need for a snapshot was computed once per step, so each install was followed by a needless second query. `ScriptedRaceTest` showed that in the CI.
 - A leader then also yielded while another member was down, which gains nothing. `RepairVolumeTest` showed that.
 
 **Limits.**

@@ -159,9 +159,7 @@ final class RepairReceiver {
       // No step can run without new entries, and the reservation would outlast the shortage.
       spaceBudget.reserveForRepair(shardId, 0);
     }
-    boolean needsSnapshot =
-        raft.needsSnapshot() && (!suspension.isActive() || suspension.prefersSnapshot());
-    long snapshotTerm = needsSnapshot ? raft.getTerm() : 0;
+    long snapshotTerm = needsSnapshot() ? raft.getTerm() : 0;
     if (step != null && step.snapshotTerm != snapshotTerm) {
       endStep();
     }
@@ -171,11 +169,15 @@ final class RepairReceiver {
     if (step != null || getNanos() < nextStepNanos) {
       return;
     }
-    if (needsSnapshot) {
+    if (needsSnapshot()) {
       startSnapshotStep(raft.getTerm());
     } else if (state.isReadable() && state.getRepair().needsStep()) {
       startRangeStep();
     }
+  }
+
+  private boolean needsSnapshot() {
+    return raft.needsSnapshot() && (!suspension.isActive() || suspension.prefersSnapshot());
   }
 
   /** Keeps an install that is finishing from writing to the log of a deleted replica. */
