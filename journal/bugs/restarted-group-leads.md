@@ -23,3 +23,8 @@ Each was built, and run against these scripts.
 
 The first case has no fix while both the group and the reference serve without each other. The group cannot tell leading clocks from a longer outage, and the reference gets the same messages as if the group had stayed down.
 The second needs the origin of each bound, in logs and in replies.
+
+## On real processes
+
+An independent tester healed eight such groups, with wall clocks off by -300 to 250 ms. All nodes were synchronized 2.1 to 6.6 s later, and no order was wrong outside the time from the partition until then.
+Once, with a lead of 100 ms, the heal also ended the leases of the synchronized nodes, for 3.8 s, and versions were out of order by up to 47 ms. By reading, the disproved reference waits for all leases before it steps. Three heals of `5b74fc13` did not show that.

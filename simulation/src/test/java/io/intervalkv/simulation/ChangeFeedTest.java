@@ -16,6 +16,7 @@ import io.intervalkv.client.FeedExpiredException;
 import io.intervalkv.client.FeedNotFoundException;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.client.Value;
+import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.Limits;
 import io.intervalkv.protocol.message.Reply;
@@ -33,6 +34,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest extends ScriptedClusterFixture {
   private static final String NAMESPACE = Key.DEFAULT_NAMESPACE;
@@ -66,6 +68,31 @@ class ChangeFeedTest extends ScriptedClusterFixture {
     assertThat(cursor.getWatermark()).isGreaterThan(deleteVersion);
     cursor = allCursor;
     assertThat(readChanges(Duration.ZERO)).hasSize(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each shard gives its last free slot to the first creation that it receives",
+      withExceptions = AssertionError.class)
+  void createsOneOfTwoConcurrentFeedsAtTheLimit() {
+    for (int index = 2; index < FeedLimits.MAX_FEED_COUNT; index++) {
+      createFeed("feed" + index, DAY);
+    }
+    FrameRule firstRequest =
+        cluster
+            .getNetwork()
+            .holdFrames(frame -> frame.isRequest(Request.UpdateFeed.class) && frame.hasShard(2));
+    CompletableFuture<Void> first = feeds.createFeedAsync("first", DAY);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(20));
+    firstRequest.remove();
+    CompletableFuture<Void> second = feeds.createFeedAsync("second", DAY);
+    cluster.getScheduler().advanceTime(Duration.ofMillis(20));
+    firstRequest.releaseFrames();
+    cluster.waitUntil("both results", () -> first.isDone() && second.isDone());
+
+    assertThat(List.of(first, second))
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSize(1);
   }
 
   @Test

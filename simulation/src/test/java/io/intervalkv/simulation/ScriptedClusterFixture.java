@@ -18,10 +18,15 @@ import java.util.stream.IntStream;
 abstract class ScriptedClusterFixture {
   static final byte[] VALUE = {1};
 
-  final SimulatedCluster cluster = SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+  final SimulatedCluster cluster = startCluster();
   final SimulatedClient client = cluster.startClient();
   final Database database = cluster.waitForResult(client.connect(DatabaseOptions.DEFAULT));
   final List<Key> keys = List.of(findKey(1), findKey(2));
+
+  /** Runs before the fields of a subclass are initialized. */
+  SimulatedCluster startCluster() {
+    return SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT);
+  }
 
   Key findKey(int shardId) {
     return findKey(database, shardId);

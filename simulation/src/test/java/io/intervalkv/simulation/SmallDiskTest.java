@@ -7,7 +7,10 @@ import io.intervalkv.client.ClusterStatus;
 import io.intervalkv.client.PinnedSnapshot;
 import io.intervalkv.client.Transaction;
 import io.intervalkv.protocol.Key;
+import io.intervalkv.simulation.cluster.ClusterConfiguration;
+import io.intervalkv.simulation.cluster.SimulatedCluster;
 import io.intervalkv.simulation.cluster.SimulatedNode;
+import io.intervalkv.simulation.runtime.Releases;
 import io.intervalkv.storage.engine.DiskSpace;
 import io.intervalkv.storage.engine.KeySpace;
 import java.time.Duration;
@@ -15,6 +18,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One key is overwritten until its versions exceed the disk of one node. Times are simulated. */
 class SmallDiskTest extends ScriptedClusterFixture {
@@ -105,6 +109,19 @@ class SmallDiskTest extends ScriptedClusterFixture {
     cluster.waitForResult(snapshot.releaseAsync());
     advanceTime(Duration.ofMinutes(2));
     assertThat(getStatus().isHealthy()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "format 6 has no waiver", withExceptions = AssertionError.class)
+  void keepsSpaceBesideAPinBeforeTheFinalization() {
+    SmallDiskTest oldFormatTest =
+        new SmallDiskTest() {
+          @Override
+          SimulatedCluster startCluster() {
+            return SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT, Releases.OLD);
+          }
+        };
+    oldFormatTest.keepsAPinAndCatchesUpAfterItsRelease();
   }
 
   private SimulatedNode getOtherNode(int index) {

@@ -1,6 +1,7 @@
 package io.intervalkv.simulation.check;
 
 import io.intervalkv.protocol.AttemptId;
+import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Committed;
@@ -150,7 +151,8 @@ public final class ProtocolObserver {
       trace.addCount("reply.failure." + failure.code(), 1);
       if (failure.code() == ErrorCode.INVALID_REQUEST
           && !(frame.request() instanceof Request.SetNodeState)
-          && !(frame.request() instanceof Request.FinalizeUpgrade)) {
+          && !(frame.request() instanceof Request.FinalizeUpgrade)
+          && !failure.message().endsWith("maximum of " + FeedLimits.MAX_FEED_COUNT + " feeds")) {
         throw new SimulationFailure(
             "shard %d refused %s: %s"
                 .formatted(frame.shardId(), frame.request(), failure.message()));
