@@ -401,6 +401,17 @@ class RestartDuringOutageTest {
   @Test
   void servesAfterRestartsBesideALaggingMemberWhoseWitnessHasMoved() {
     Partition partition = startOutage(6);
+    drainAndRestartBesideLaggingPromiser(partition, witness);
+  }
+
+  /** The promiser's log still lists the drained voter, to which its node no longer connects. */
+  @Test
+  void servesAfterRestartsBesideALaggingMemberThatMissedTheMoveOfTheThirdVoter() {
+    Partition partition = startOutage(6);
+    drainAndRestartBesideLaggingPromiser(partition, absent);
+  }
+
+  private void drainAndRestartBesideLaggingPromiser(Partition partition, SimulatedNode drained) {
     FrameRule releases = holdTicketRequests(promiser);
     Partition isolation = isolateNodes(List.of(promiser));
     cluster.getNetwork().removePartition(partition);
@@ -408,9 +419,9 @@ class RestartDuringOutageTest {
     ClusterMap map = cluster.findLatestMap().orElseThrow();
     Request.SetNodeState drain =
         new Request.SetNodeState(
-            witness.findMember(map).orElseThrow().nodeId(), NodeState.DRAINING);
+            drained.findMember(map).orElseThrow().nodeId(), NodeState.DRAINING);
     cluster.waitForResult(cluster.startClient().sendMembershipRequest(map, drain, RECOVERY_LIMIT));
-    cluster.waitUntil("the drain", () -> witness.getReplicas().isEmpty());
+    cluster.waitUntil("the drain", () -> drained.getReplicas().isEmpty());
 
     List<SimulatedNode> otherNodes =
         cluster.getNodes().stream().filter(node -> !node.equals(promiser)).toList();

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ final class Promiser {
   private final RaftReplica raft;
   private final RestartCheck.Host host;
   private final IntFunction<Peer> peers;
+  private final Supplier<Membership> latestMembership;
   private final Consumer<Runnable> stateSaver;
 
   private long nextSequenceNumber;
@@ -75,6 +77,7 @@ final class Promiser {
   private boolean hasWitnessRestarted;
 
   /**
+   * @param latestMembership gives the membership of the longest log among the reachable members
    * @param stateSaver stores {@link RaftReplica#getWitnessId}, and then runs its argument
    */
   Promiser(
@@ -82,11 +85,13 @@ final class Promiser {
       RaftReplica raft,
       RestartCheck.Host host,
       IntFunction<Peer> peers,
+      Supplier<Membership> latestMembership,
       Consumer<Runnable> stateSaver) {
     this.shardId = shardId;
     this.raft = raft;
     this.host = host;
     this.peers = peers;
+    this.latestMembership = latestMembership;
     this.stateSaver = stateSaver;
     nextAttemptNanos = host.getEventLoop().getMonotonicNanos() + PROMISE_DELAY_NANOS;
   }
@@ -435,12 +440,15 @@ final class Promiser {
 
   /**
    * Returns whether the witness has restarted or was removed, and all voters are reachable. A
-   * removed witness does not reply, and a lagging log still lists it, so the map decides then.
+   * removed witness does not reply, and a lagging log still lists it, so the map decides then. A
+   * lagging log can also list another removed voter, so the voters of the longest log suffice.
    */
   private boolean isWitnessReplacedInReachableShard() {
     ShardInfo shard = host.getClusterMap().getShard(shardId);
     return shard.listMembers().contains(raft.getWitnessId())
-        ? hasWitnessRestarted && raft.getMembership().voters().stream().allMatch(this::isReachable)
+        ? hasWitnessRestarted
+            && (raft.getMembership().voters().stream().allMatch(this::isReachable)
+                || latestMembership.get().voters().stream().allMatch(this::isReachable))
         : shard.replicas().stream().allMatch(this::isReachable);
   }
 

@@ -248,6 +248,11 @@ final class ReplicaCheck {
                     .noneMatch(other -> candidate.lastPosition().isBehind(other.lastPosition())));
   }
 
+  /** Returns the membership of the longest log among this replica and the reachable members. */
+  Membership findLatestMembership() {
+    return findLatestMembership(collectReports());
+  }
+
   private static Membership findLatestMembership(Map<Integer, ReplicaReport> reports) {
     return reports.values().stream()
         .reduce(

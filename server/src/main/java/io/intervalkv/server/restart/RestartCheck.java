@@ -18,6 +18,7 @@ import io.intervalkv.storage.wal.WriteAheadLog;
 import io.intervalkv.transport.routing.ShardRequester;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -110,6 +111,10 @@ public final class RestartCheck {
             raft,
             host,
             peerMonitor::getPeer,
+            () ->
+                findReplica(shardId)
+                    .map(ReplicaCheck::findLatestMembership)
+                    .orElse(raft.getMembership()),
             onDurable -> {
               saveState();
               log.runAfterDurable(onDurable);
@@ -279,12 +284,14 @@ public final class RestartCheck {
       case PeerFrame.DiskQuery query -> sender.sendFrame(createReport(sender, query.queryId()));
       case PeerFrame.DiskReport report -> handleReport(witness, report);
       case PeerFrame.PromiseFrame promiseFrame ->
-          replicas.stream()
-              .filter(replica -> replica.shardId == promiseFrame.shardId())
-              .findFirst()
+          findReplica(promiseFrame.shardId())
               .ifPresent(replica -> replica.handlePromiseFrame(sender, promiseFrame));
       default -> {}
     }
+  }
+
+  private Optional<ReplicaCheck> findReplica(int shardId) {
+    return replicas.stream().filter(replica -> replica.shardId == shardId).findFirst();
   }
 
   public void tick(long nowNanos) {
