@@ -64,7 +64,7 @@ These options were compared by reasoning.
 | If another node has a voter's address or id, the map only raises its generation, and only for a minority | The leader then moves that replica back. A majority would be deleted |
 
 It needs format 7, and runs only if that shard or the metadata shard was ever confirmed. After a restart of all nodes, a shard whose third voter is the rolled-back disk needs its own, truthful confirmation before it can report.
-A waiting node that only the discarded map has [restores itself](bugs/added-node-could-not-be-confirmed.md), so that an operator can name it.
+`status` and `confirm-disk` cannot name such a voter if only the discarded map has its node. [A fix](bugs/added-node-could-not-be-confirmed.md) lost a commit, and was reverted.
 A node that the report restores may already have exited as a removed one; it must join again.
 
 ## The earlier history has a majority

@@ -822,18 +822,6 @@ public sealed interface Request extends Encodable {
   }
 
   /**
-   * From a node that only a discarded map has, and that waits for the confirmation of its disk;
-   * answered with {@link Reply.MapReply}. It needs format 7.
-   */
-  record RestoreNode(NodeInfo node) implements MembershipRequest {
-    @Override
-    public void encode(BinaryWriter writer) {
-      writer.writeByte(48);
-      node.encode(writer);
-    }
-  }
-
-  /**
    * From an administrator; answered with {@link Reply.MapReply}.
    *
    * @see AccessList#withGrant

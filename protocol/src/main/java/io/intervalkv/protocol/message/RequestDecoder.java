@@ -116,7 +116,6 @@ final class RequestDecoder {
               reader.readVarLong(),
               reader.readList(BinaryReader::readVarInt),
               reader.readList(NodeInfo::decode));
-      case 48 -> new Request.RestoreNode(NodeInfo.decode(reader));
       case 50 ->
           new Request.ReportRelease(
               reader.readVarInt(), Release.decode(reader), reader.readVarLong());

@@ -87,7 +87,6 @@ public final class FrameGenerator {
             new Request.DeclareCaller("é"),
             new Request.ReportVoters(
                 1, 2, List.of(3), List.of(new NodeInfo(1, new NodeAddress("host", 1), "zone1", 2))),
-            new Request.RestoreNode(new NodeInfo(1, new NodeAddress("host", 1), "zone1", 2)),
             new Request.ReportMove(generateInt(), generateLong(), random.nextBoolean()),
             new Request.Read(generateLong(), generateLong(), generateList(this::generateKey)),
             new Request.Prepare(

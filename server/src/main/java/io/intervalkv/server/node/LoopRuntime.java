@@ -72,7 +72,6 @@ final class LoopRuntime
   private final HostedReplicas hostedReplicas;
   private final List<ReplicaDriver> replicas;
   private final HealthReporter healthReporter;
-  private final NodeReporter nodeReporter;
 
   private final MajorityMonitor majorityMonitor;
   private final DamageMonitor damageMonitor;
@@ -146,7 +145,6 @@ final class LoopRuntime
     this.replicas = hostedReplicas.getReplicas();
     this.healthReporter =
         new HealthReporter(this, replicas, tuning.membership().rebuildDelay(), node::isReachable);
-    this.nodeReporter = new NodeReporter(this, this::collectNodeStatus);
     this.majorityMonitor = new MajorityMonitor(this, replicas);
     this.diskSpaceMonitor =
         new DiskSpaceMonitor(
@@ -174,9 +172,8 @@ final class LoopRuntime
     peerMonitor.getTickTimer().recordActivity();
   }
 
-  void updateRouter(ClusterMap refusedMap) {
-    router.updateClusterMap(refusedMap);
-    nodeReporter.recordRefusedMap(refusedMap);
+  void updateRouter(ClusterMap newMap) {
+    router.updateClusterMap(newMap);
   }
 
   /**
@@ -189,7 +186,7 @@ final class LoopRuntime
     diskSpaceMonitor.measureDisk();
     storage.measureReplicas(loop);
     if (Endpoints.getLoopIndex(endpoint) == 0) {
-      nodeReporter.scheduleReport();
+      new NodeReporter(this, this::collectNodeStatus).scheduleReport();
     }
   }
 

@@ -3,7 +3,6 @@ package io.intervalkv.server.node;
 import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.ReplicaMove;
-import io.intervalkv.protocol.codec.FormatRange;
 import io.intervalkv.protocol.message.CounterNames;
 import io.intervalkv.protocol.message.NodeStatus;
 import io.intervalkv.protocol.message.ReplicaStatus;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the metadata shard periodically what the planner needs to know of this node: its spare disk
@@ -41,18 +39,11 @@ final class NodeReporter {
   private Map<Integer, MoveProgress> progressByShardId = Map.of();
   private boolean wasUrgent;
   private long reportedSpareBytes;
-  private @Nullable ClusterMap refusedMap;
 
   NodeReporter(ReplicaEnvironment environment, Consumer<Consumer<NodeStatus>> statusCollector) {
     this.environment = environment;
     this.statusCollector = statusCollector;
     this.reporter = new MetadataReporter(environment);
-  }
-
-  void recordRefusedMap(ClusterMap map) {
-    if (refusedMap == null || map.getEpoch() > refusedMap.getEpoch()) {
-      refusedMap = map;
-    }
   }
 
   void scheduleReport() {
@@ -64,10 +55,6 @@ final class NodeReporter {
   private void sendReportIfDue(NodeStatus status) {
     scheduleReport();
     ClusterMap map = environment.getClusterMap();
-    if (isRestorationRequired(status, map)) {
-      var _ = reporter.sendReport(new Request.RestoreNode(map.getNode(status.nodeId())));
-      return;
-    }
     long nowNanos = environment.getEventLoop().getMonotonicNanos();
     Request.ReportNode report = createReport(status, listUnreachedShards(status, map, nowNanos));
     boolean isUrgent =
@@ -88,18 +75,6 @@ final class NodeReporter {
               + intervalNanos / 2
               + environment.getEventLoop().getRandom().nextLong(intervalNanos);
     }
-  }
-
-  /**
-   * A shard's leader restores the nodes of its voters. But a shard that waits for a confirmation
-   * has no leader, and an operator can confirm only the nodes of the latest map.
-   */
-  private boolean isRestorationRequired(NodeStatus status, ClusterMap map) {
-    return refusedMap != null
-        && refusedMap.getEpoch() > map.getEpoch()
-        && refusedMap.getFormat().activeVersion() >= FormatRange.VERSION_7
-        && !refusedMap.hasNode(status.nodeId())
-        && status.counters().getOrDefault(CounterNames.UNCONFIRMED_REPLICAS, 0L) > 0;
   }
 
   private List<Integer> listUnreachedShards(NodeStatus status, ClusterMap map, long nowNanos) {

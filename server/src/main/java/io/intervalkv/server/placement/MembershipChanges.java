@@ -57,18 +57,8 @@ public final class MembershipChanges {
       case Request.ReportVoters report -> {
         return adoptVoters(draft, report);
       }
-      case Request.RestoreNode restoration -> restoreNode(draft, restoration.node());
     }
     return null;
-  }
-
-  /**
-   * The node refuses maps until its shard has a leader, so it counts as down, and gets no replica.
-   * The map lists none of its replicas yet, so a removal would finish at once.
-   */
-  private static void restoreNode(MapDraft draft, NodeInfo node) {
-    NodeState state = node.state() == NodeState.REMOVING ? NodeState.DRAINING : node.state();
-    draft.restoreNode(node.withState(state).withIsDown(true));
   }
 
   /**

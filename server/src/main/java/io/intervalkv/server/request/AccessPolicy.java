@@ -74,7 +74,6 @@ public final class AccessPolicy {
           Request.RaiseLoopCount _,
           Request.UpdateTicket _,
           Request.ReportVoters _,
-          Request.RestoreNode _,
           Request.ReportMove _ ->
           AccessRole.NODE;
     };

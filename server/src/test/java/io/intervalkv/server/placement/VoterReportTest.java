@@ -6,7 +6,6 @@ import io.intervalkv.protocol.cluster.ClusterMap;
 import io.intervalkv.protocol.cluster.Endpoints;
 import io.intervalkv.protocol.cluster.NodeAddress;
 import io.intervalkv.protocol.cluster.NodeInfo;
-import io.intervalkv.protocol.cluster.NodeState;
 import io.intervalkv.protocol.message.Request;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -59,17 +58,6 @@ class VoterReportTest {
         .map(NodeInfo::nodeId)
         .containsExactly(1, 2, 3, 4, 5, 6, 1004);
     assertThat(cluster.map.getLastNodeId()).isEqualTo(1004);
-  }
-
-  @Test
-  void restoresANodeWithoutFinishingItsRemoval() {
-    NodeInfo node = discardedNodes.getFirst();
-
-    assertThat(cluster.applyRequest(new Request.RestoreNode(node.withState(NodeState.REMOVING))))
-        .isNull();
-
-    assertThat(cluster.map.getNode(node.nodeId()))
-        .isEqualTo(node.withState(NodeState.DRAINING).withIsDown(true));
   }
 
   private @Nullable String reportVoters(long generation, int... nodeIds) {
