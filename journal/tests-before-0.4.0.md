@@ -14,8 +14,13 @@
 | The fixes of repairs and confirmations | `ebfd4ae2` to `7550d9fa` | 2: a destroyed shard in format 6, and a crash loop after a reverted move | 26 confirmations with 11,987 commits |
 | The fixes of snapshots, feeds and formats | `3b23367f` to `b494dfc1` | 6, of which four need programs of 0.3.0 | 80,394 attempts with many snapshots and clock faults |
 | The fixes of backups, restores and clients | `7b9f3dbb` | 5, among them a late segment that broke a complete backup | 46 races with `--abandon`; 12 interrupted restores; 88 signals during a start |
+| The clients, packages and gateway, also beside 0.3.0 | `5b74fc13` | 5, among them a call that committed after a definite failure through a gateway of 0.3.0 | 6,906 recorded attempts with mixed releases; 7,796 scans against a model |
+| The operator's tools | `5b74fc13` | 2 minor ones | 30,546 commits compared with exports and backups, across upgrades, rollbacks and restores; 53 variants of an import file |
+| The fixes of the cluster time and of intents | `f847b710` | None | 57,011 attempts; a wrong order only between a group's partition and its synchronization, which is a known issue |
+| The fixes of confirmations | `e2858a8d` | A lost commit, whose [cause is reverted](bugs/added-node-could-not-be-confirmed.md) | 151,349 attempts with truthful and false confirmations |
+| The fix for a small disk | `d7e233a8` | [2 outages](bugs/pin-filled-one-disk.md#an-independent-test), which now need a pin or a feed | Six runs with a second fault |
 
-Every pass over fixed code found a hole in a fix, so the fixes of the last pass's finds need a pass too. Each find has a file in [bugs/](bugs) or a row in the README.
+Nearly every pass over fixed code found a hole in a fix, so the fixes of the last pass's finds need a pass too. Each find has a file in [bugs/](bugs) or a row in the README.
 
 ## Leads from reading
 
@@ -27,7 +32,10 @@ Every pass over fixed code found a hole in a fix, so the fixes of the last pass'
 | Both starts of a time epoch that skip a bound | Fixed, with unit tests; not shown on real processes |
 | Idempotency rows that expire during a repair; added loops; pins and idempotent calls on unsynchronized nodes; a hot shard that outruns a backup; the exit code of `put` during a pause | Did not show, in one to eight runs |
 | The tolerated failure count in a joint membership | By reading, it is too high only briefly. Unchanged |
-| The restore lock and the expiry of fences on unsynchronized nodes; a cancelled finalization; `changes --follow` against a replaced cluster; a killed `restore --abandon` | Not tested |
+| A cancelled finalization; a client that stops reading | Did not show |
+| `changes --follow` against a replaced cluster | It still retried after 35 s, and named the cause. Unchanged |
+| A killed `restore --abandon` | Its pin expires after 10 minutes. Unchanged |
+| The restore lock and the expiry of fences on unsynchronized nodes; the order of the time epochs of 0.3.0 in a mixed cluster | Not tested |
 
 New leads, all untested: a gap in a log that 0.3.0 had skipped before the upgrade is recorded nowhere; nodes that share one wrong wall clock may outvote the others after a restart; a bucket over its quota may block `--abandon`.
 `restore --verify-only` of 0.3.0 calls a backup with expiring rows damaged.
@@ -37,4 +45,4 @@ New leads, all untested: a gap in a log that 0.3.0 had skipped before the upgrad
 A second reader judged each test that had lost lines through `58f8ccdd`. Three were weaker, and are restored: a clock test whose default snapshot no longer used a clock, a race that omitted the creation of a directory, and the round trips of format 6.
 `SaturatedNodesTest` bounds the sum of 20 seeds instead of one seed. That sum is 0.205 of the commits, against 0.233 before, and the bound for each seed is an expected failure.
 
-10,000 new seeds, from 91,000,000, passed on `dc0bdfd6`.
+10,000 new seeds, from 91,000,000, passed on `dc0bdfd6`. Of those from 97,000,000 on `580a7d11`, [one failed](bugs/lagging-promiser-waited-for-removed-voter.md), and is fixed.

@@ -265,7 +265,8 @@ bin/intervalkv bench reservation --nodes 3 --shards 15 --keys 4000000 --server-c
   --sessions 400 --blocking --proxy --no-hints --warmup-seconds 24 --seconds 45
 ```
 
-Each pair of rows alternated on a machine of its own, without a violation. Only the last pair had failures: 7 to 12% in the four runs whose virtual CPUs waited over 250 s for their host.
+Each pair of rows alternated on a machine of its own, without a violation. The third pair had failures of 7 to 12% in the four runs whose virtual CPUs waited over 250 s for their host.
+In the last pair, they waited 167, 1 and 74 s for `a048fa77`, whose third run failed 3%, and 5, 1 and 87 s for `f14578ce`. So only its second runs are comparable, with 8% more server CPU.
 
 | Build | Server, µs | Client, µs | Commit p99, ms | End-to-end p99, ms |
 |---|---|---|---|---|
@@ -275,6 +276,8 @@ Each pair of rows alternated on a machine of its own, without a violation. Only 
 | `67339a0a` | 190, 181, 190 | 218, 211, 218 | 17.5, 16.2, 17.4 | 55, 50, 55 |
 | `a048fa77` | 180, 208, 245 | 228, 267, 290 | 19, 203, 204 | 61, 2,359, 3,064 |
 | `50110813` | 192, 247, 244 | 220, 295, 295 | 18, 475, 504 | 55, 5,603, 7,864 |
+| `a048fa77` | 194, 160, 197 | 239, 216, 252 | 45, 16.8, 152 | 141, 57, 1,335 |
+| `f14578ce` | 193, 173, 229 | 220, 206, 240 | 17.9, 16.0, 30 | 58, 48, 96 |
 
 **A commit costs the servers 14% more than in 0.3.0,** by the medians. All of that precedes `59f784d2`, and was not traced to a change. In the four disturbed runs, the newer build also had about twice the p99.
 

@@ -56,6 +56,20 @@ In each, the rows were right and the checksums equal.
 - A leader stores all its entries. One that finds no successor, or that stalling peers keep selecting, can still fill its disk.
 - Format 6 has no waiver, so the bug remains until the finalization.
 
+## An independent test
+
+Six runs on real processes dropped appends beside kills, pauses, wipes and drains, with three and five replicas. None lost a commit, and `status` never overstated the tolerance. Two cases had become worse, both without a pin, where another program had filled the disk.
+
+| Case | `5b74fc13` | `580a7d11` |
+|---|---|---|
+| 135 MiB are free, and another node is killed | Commits paused for 0.16 s | Writes were refused for 19 s, during a repair of 400 MiB |
+| 50 MiB are free, the node crashes and restarts, and another is killed | 0.5 s | No leader until the other returned: the node had dropped the entry of its admission |
+
+A replica now starts to drop appends only while it has a pin or a feed (`staysCurrentOnAnAlmostFullDiskWithoutAPinOrAFeed`). With one, both cases remain; `votesAfterARestartBesideAPin` is expected to fail.
+Untried: a replica that awaits its admission could store entries, and prefer a snapshot. In one more run, a node with 30 MiB free filled its disk after `confirm-disk`.
+
+A lead from reading: a move can count this replica as complete between its request for a snapshot and its next heartbeat response.
+
 ## The first attempt
 
 Every 10 s, a node that is stopped by a full disk gets the cluster's status. It deletes its state if all of this holds:

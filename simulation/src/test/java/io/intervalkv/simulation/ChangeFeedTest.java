@@ -78,6 +78,7 @@ class ChangeFeedTest extends ScriptedClusterFixture {
     for (int index = 2; index < FeedLimits.MAX_FEED_COUNT; index++) {
       createFeed("feed" + index, DAY);
     }
+    cluster.getObserver().allowFeedRefusals();
     FrameRule firstRequest =
         cluster
             .getNetwork()

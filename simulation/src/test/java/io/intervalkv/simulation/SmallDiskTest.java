@@ -37,6 +37,10 @@ class SmallDiskTest extends ScriptedClusterFixture {
 
   @Test
   void keepsAPinAndCatchesUpAfterItsRelease() {
+    verifyPinAndCatchUp();
+  }
+
+  private void verifyPinAndCatchUp() {
     PinnedSnapshot snapshot = cluster.waitForResult(database.pinSnapshotAsync(DAY));
     overwriteKey(WRITE_COUNT);
     advanceTime(Duration.ofMinutes(1));
@@ -121,7 +125,35 @@ class SmallDiskTest extends ScriptedClusterFixture {
             return SimulatedCluster.startCluster(1, ClusterConfiguration.DEFAULT, Releases.OLD);
           }
         };
-    oldFormatTest.keepsAPinAndCatchesUpAfterItsRelease();
+    oldFormatTest.verifyPinAndCatchUp();
+  }
+
+  @Test
+  void staysCurrentOnAnAlmostFullDiskWithoutAPinOrAFeed() {
+    smallNode.getDisk().engines().getFirst().setDiskSpace(new DiskSpace(20L << 20, DISK_BYTES));
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      commitValue(index);
+      cluster.getScheduler().advanceTime(WRITE_INTERVAL);
+    }
+
+    assertThat(cluster.getServerEventCount("append_suspensions")).isZero();
+    assertThat(getStatus().getToleratedFailureCount()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the replica drops the entry of its admission",
+      withExceptions = AssertionError.class)
+  void votesAfterARestartBesideAPin() {
+    cluster.waitForResult(database.pinSnapshotAsync(DAY));
+    overwriteKey(2 * WRITE_COUNT);
+    smallNode.kill();
+    smallNode.start();
+    advanceTime(Duration.ofSeconds(25));
+
+    getOtherNode(0).kill();
+    advanceTime(Duration.ofSeconds(10));
+    assertThat(cluster.findLeader(1)).isPresent();
   }
 
   private SimulatedNode getOtherNode(int index) {
@@ -135,12 +167,16 @@ class SmallDiskTest extends ScriptedClusterFixture {
 
   private void overwriteKey(int writeCount) {
     for (int index = 0; index < writeCount; index++) {
-      Arrays.fill(value, (byte) index);
-      Transaction transaction = database.beginTransaction();
-      transaction.put(keys.getFirst(), value.clone());
-      cluster.waitForResult(transaction.commitAsync());
+      commitValue(index);
       advanceTime(WRITE_INTERVAL);
     }
+  }
+
+  private void commitValue(int index) {
+    Arrays.fill(value, (byte) index);
+    Transaction transaction = database.beginTransaction();
+    transaction.put(keys.getFirst(), value.clone());
+    cluster.waitForResult(transaction.commitAsync());
   }
 
   /** Lets the free space follow the rows, and fails where a real disk would return ENOSPC. */

@@ -10,6 +10,7 @@ import io.intervalkv.server.peer.PeerFrame;
 import io.intervalkv.storage.state.ReplicaState;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ final class AppendSuspension {
   private final RaftReplica raft;
   private final ReplicaState state;
   private final MemberPeers peers;
+  private final BooleanSupplier hasPinOrFeed;
   private final CopySpaceBudget spaceBudget;
   private final int shardId;
   private long waiverExpiryNanos = Long.MIN_VALUE;
@@ -57,12 +59,14 @@ final class AppendSuspension {
       int shardId,
       RaftReplica raft,
       ReplicaState state,
-      MemberPeers peers) {
+      MemberPeers peers,
+      BooleanSupplier hasPinOrFeed) {
     this.environment = environment;
     this.shardId = shardId;
     this.raft = raft;
     this.state = state;
     this.peers = peers;
+    this.hasPinOrFeed = hasPinOrFeed;
     this.spaceBudget = environment.getCopySpaceBudget();
   }
 
@@ -138,9 +142,15 @@ final class AppendSuspension {
     return true;
   }
 
-  /** Returns whether appends are dropped. A replica without a state has its own rules. */
+  /**
+   * Returns whether appends are dropped. A replica without a state has its own rules. Without a pin
+   * or a feed, it is no larger than the others must be, and stays current.
+   */
   boolean isActive() {
-    return spaceBudget.getOverdraftBytes() >= MAX_WAIVED_BYTES && isWaived() && state.isReadable();
+    return spaceBudget.getOverdraftBytes() >= MAX_WAIVED_BYTES
+        && isWaived()
+        && state.isReadable()
+        && (hasDroppedAppend || hasPinOrFeed.getAsBoolean());
   }
 
   /**

@@ -49,6 +49,11 @@ public interface StateMachine {
     return List.of();
   }
 
+  /** Returns whether the applied log has a pin or a feed. */
+  default boolean hasPinOrFeed() {
+    return false;
+  }
+
   /** Returns the applied restore record if it locks the shard, or null. */
   default @Nullable RestoreRecord findRestoreLock() {
     return null;

@@ -1,7 +1,6 @@
 package io.intervalkv.simulation.check;
 
 import io.intervalkv.protocol.AttemptId;
-import io.intervalkv.protocol.FeedLimits;
 import io.intervalkv.protocol.Key;
 import io.intervalkv.protocol.ParticipantState;
 import io.intervalkv.protocol.ParticipantState.Committed;
@@ -50,6 +49,7 @@ public final class ProtocolObserver {
   private final Map<AttemptId, ObservedAttempt> attempts = new LinkedHashMap<>();
   private final List<ObservedRead> reads = new ArrayList<>();
   private final List<ObservedScan> scans = new ArrayList<>();
+  private boolean allowsFeedRefusals;
 
   public ProtocolObserver(Trace trace) {
     this.trace = trace;
@@ -146,13 +146,18 @@ public final class ProtocolObserver {
     }
   }
 
+  /** For a test that exceeds the limit of feeds. */
+  public void allowFeedRefusals() {
+    allowsFeedRefusals = true;
+  }
+
   private void observeReply(RequestFrame frame, Reply reply) {
     if (reply instanceof Reply.Failure failure) {
       trace.addCount("reply.failure." + failure.code(), 1);
       if (failure.code() == ErrorCode.INVALID_REQUEST
           && !(frame.request() instanceof Request.SetNodeState)
           && !(frame.request() instanceof Request.FinalizeUpgrade)
-          && !failure.message().endsWith("maximum of " + FeedLimits.MAX_FEED_COUNT + " feeds")) {
+          && !(allowsFeedRefusals && frame.request() instanceof Request.UpdateFeed)) {
         throw new SimulationFailure(
             "shard %d refused %s: %s"
                 .formatted(frame.shardId(), frame.request(), failure.message()));

@@ -126,6 +126,11 @@ public final class DataShard implements StateMachine {
   }
 
   @Override
+  public boolean hasPinOrFeed() {
+    return !stateMachine.getPins().isEmpty() || !stateMachine.getFeeds().isEmpty();
+  }
+
+  @Override
   public List<PinStatus> listPins() {
     long nowMicros = shardContext.getClusterMicros();
     long elapsedMicros =
