@@ -65,7 +65,7 @@ Six runs on real processes dropped appends beside kills, pauses, wipes and drain
 | 135 MiB are free, and another node is killed | Commits paused for 0.16 s | Writes were refused for 19 s, during a repair of 400 MiB |
 | 50 MiB are free, the node crashes and restarts, and another is killed | 0.5 s | No leader until the other returned: the node had dropped the entry of its admission |
 
-A replica now starts to drop appends only while it has a pin or a feed (`staysCurrentOnAnAlmostFullDiskWithoutAPinOrAFeed`). Both scripts then paused for 0.15 and 0.5 s again, and a run with a pin was healthy 47 s after its release. With a pin or a feed, both cases remain; `votesAfterARestartBesideAPin` is expected to fail.
+A replica now starts to drop appends only while it has a pin or a feed (`staysCurrentOnAnAlmostFullDiskWithoutAPinOrAFeed`). Both scripts then paused for 0.15 and 0.5 s again, and a run with a pin was healthy 47 s after its release. With a pin or a feed, both cases remain, and by a reviewer's reading also after a short pin has ended, until space is freed; `votesAfterARestartBesideAPin` is expected to fail.
 Untried: a replica that awaits its admission could store entries, and prefer a snapshot. In one more run, a node with 30 MiB free filled its disk after `confirm-disk`.
 
 A lead from reading: a move can count this replica as complete between its request for a snapshot and its next heartbeat response.
