@@ -46,3 +46,4 @@ A second reader judged each test that had lost lines through `58f8ccdd`. Three w
 `SaturatedNodesTest` bounds the sum of 20 seeds instead of one seed. That sum is 0.205 of the commits, against 0.233 before, and the bound for each seed is an expected failure.
 
 10,000 new seeds, from 91,000,000, passed on `dc0bdfd6`. Of those from 97,000,000 on `580a7d11`, [one failed](bugs/lagging-promiser-waited-for-removed-voter.md), and is fixed.
+Of those from 98,000,000 on `5aa43f65`, two fail: with a known [leading group](bugs/restarted-group-leads.md), and with [needless aborts](bugs/prepare-without-a-waiting-slot.md).

@@ -9,6 +9,7 @@ A group that restarts while it is cut off [continues from its wall clocks](resta
 
 In that seed, `ClusterTimeChecker` had ended its exemption because all running nodes were synchronized, and a member of the group then started with its logged time.
 The script shows a real wrong order, so the checker is unchanged, and a rare seed can still fail in this way.
+Seed 98004929 did on `5aa43f65`: two nodes had continued 0.4 s ahead of the reference, lost power, and one started with its logged time.
 
 ## Attempts
 

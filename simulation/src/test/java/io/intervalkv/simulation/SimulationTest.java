@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int SEED_COUNT = 120;
@@ -79,6 +80,15 @@ class SimulationTest {
       })
   void passesSeedThatOnceFailed(long seed) {
     assertThat(Simulation.runSeed(seed, null).failure()).isNull();
+  }
+
+  /** See journal/bugs/prepare-without-a-waiting-slot.md. */
+  @Test
+  @ExpectedToFail(
+      value = "each final write aborts with SHARD_UNAVAILABLE",
+      withExceptions = AssertionError.class)
+  void passesSeedWithoutASlotToWaitForProbes() {
+    assertThat(Simulation.runSeed(98_008_879, null).failure()).isNull();
   }
 
   @Test
