@@ -99,3 +99,5 @@ CI then had 8 cores and 90 minutes. `38867064` passed there in 73.5 minutes, in 
 The other modules keep one JVM. A second one could save up to half of their 51 minutes, since they used about one core. But no run has shown that two clusters on eight cores keep their timeouts, and the limit leaves room.
 
 A later run of `fe8b5736` on the idle 8 cores, in a fresh clone and with the new parallelism, passed in 51 minutes: 346 s for the simulator, 1,073 for `cli`, 268 for `tools`, and 276 for the release.
+
+On eight idle cores, `5aa43f65` passed in 38 minutes. `ReleasedFeedTest`, `GatewayIsolationTest`, `CallBudgetTest` and `SocketsTest` then passed 20 runs each, beside each other and the simulator's tests.

@@ -65,3 +65,16 @@ Three of `peak/` and `stall/disk-stall-refuses-requests` did not finish. `stall/
 | `peak/collapse-after-proxy-stall` | 7 and 3 s below half of the rate, and a call of 14.5 s, beside two other loads |
 | `scaling/namespaces-slow-replica-scans`, `stress/k30-bulk-load-refused` | As before |
 | `raft/restart-exhausts-heap` | Its load sent 675 of the required 1,100 MiB on the busy machine, against 1,427 in the first run. The nodes restarted |
+
+## A third run, on `5aa43f65`
+
+All 152 adapted scripts ran, those of `peak/` and `stall/` one at a time: 147 passed, 3 showed a bug, and 2 failed their set-up. None showed lost data or a wrong answer.
+`stall/disk-stall-refuses-requests` and the race at the limit of feeds passed this time, although neither has a fix.
+
+| Script | Result |
+|---|---|
+| `peak/collapse-after-proxy-stall` | 4 and 1 s below half of the rate, and a call of 12.6 s |
+| `scaling/namespaces-slow-replica-scans` | 5.0 times as long |
+| `stress/k30-bulk-load-refused` | 143 refusals and 14 unknown outcomes beside 611 commits, on 4 cores |
+| `raft/restart-exhausts-heap` | The nodes refused its load after 815 MiB, and after 723 in a second run. They restarted without an error, but the script requires 1,100 |
+| `repair/large-values-exhaust-heap-of-receiver` | The empty node installed no snapshot within 30 s, and no node exited. Whether it was catching up from the log was not traced. A second run passed |
